@@ -19,6 +19,8 @@ contents:
   - {src: /usr/bin/twinfs, dst: /sbin/umount.fuse.twinfs, type: symlink, packager: deb}
   - {src: /usr/bin/twinfs, dst: /usr/sbin/umount.fuse.twinfs, type: symlink, packager: rpm}
   - {src: deploy/systemd/*, dst: /usr/lib/systemd/system/}
+  - {src: deploy/network/sysctl.conf, dst: /usr/lib/sysctl.d/30-twinfs.conf}
+  - {src: deploy/network/modules.conf, dst: /usr/lib/modules-load.d/twinfs.conf}
   - {src: dist/man/*, dst: /usr/share/man/man1/}
   - {src: dist/completion/bash, dst: /usr/share/bash-completion/completions/twinfs}
   - {src: dist/completion/zsh, dst: /usr/share/zsh/vendor-completions/_twinfs, packager: deb}

@@ -29,9 +29,10 @@ type siteReport struct {
 }
 
 type storeDisk struct {
-	fault *wire.DiskFault
-	care  *wire.DiskCare
-	heard time.Duration
+	fault    *wire.DiskFault
+	care     *wire.DiskCare
+	heldBack *wire.HeldBack
+	heard    time.Duration
 }
 
 func (r *storeReports) note(now time.Duration, peer auth.Identity, beat *wire.StoreHeartbeat) {
@@ -45,7 +46,7 @@ func (r *storeReports) note(now time.Duration, peer auth.Identity, beat *wire.St
 	}
 	r.sites[site].crossed.Add(beat.LinkSent)
 	r.sites[1-site].crossed.Add(beat.LinkReceived)
-	said := storeDisk{care: beat.Care.CloneVT(), heard: now}
+	said := storeDisk{care: beat.Care.CloneVT(), heldBack: beat.HeldBack.CloneVT(), heard: now}
 	if beat.Disk != nil {
 		said.fault = wire.NewDiskFault(beat.Disk.Kind, beat.Disk.Reason)
 	}
@@ -64,7 +65,7 @@ func (r *storeReports) silent(now time.Duration) (sites wire.Sites) {
 
 // addDisks adds the stores' disks to a status that has the voters'.
 func (r *storeReports) addDisks(now time.Duration, status *wire.Status) {
-	status.DiskCare = map[string]*wire.DiskCare{}
+	status.DiskCare, status.HeldBack = map[string]*wire.DiskCare{}, map[string]*wire.HeldBack{}
 	for name, value := range r.disks.Range {
 		said := value.(storeDisk)
 		if now-said.heard >= storeDiskLasts {
@@ -72,6 +73,9 @@ func (r *storeReports) addDisks(now time.Duration, status *wire.Status) {
 		}
 		if said.fault != nil {
 			status.DiskFaults[name.(string)] = said.fault
+		}
+		if said.heldBack != nil {
+			status.HeldBack[name.(string)] = said.heldBack
 		}
 		if said.care != nil {
 			status.DiskCare[name.(string)] = said.care

@@ -125,6 +125,8 @@ type server struct {
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 	fetched      atomic.Uint64                   // bytes of copies, since the last heartbeat
 
+	heldBack transport.Finding // a client's
+
 	limits         peerLimits
 	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it
 	arrivingBytes  *limits.Pool // likewise, of whole uploads

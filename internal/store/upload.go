@@ -86,6 +86,9 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	if err := s.disk.Accepting(0); err != nil {
 		return nil, err
 	}
+	if h.HeldBack != wire.HeldBack_NONE {
+		s.heldBack.Note(&wire.HeldBack{Cause: h.HeldBack, From: peer.Holder()})
+	}
 	h.User = userOf(peer, h)
 	pools, who := s.limits.of(peer), personOf(h)
 	switch {

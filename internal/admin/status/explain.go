@@ -54,6 +54,7 @@ func (s *survey) explain(r *Report) {
 	}
 	s.explainDisks(r)
 	s.explainShortages(r)
+	explainTCP(r, s.best.HeldBack)
 	s.explainUnusedRestores(r)
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {

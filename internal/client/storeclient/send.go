@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -38,7 +39,7 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 	if err := u.awaitSource(ctx, 0); err != nil {
 		return nil, sourceFailure(ctx, err)
 	}
-	header.Growing = !u.final
+	header.Growing, header.HeldBack = !u.final, transport.HeldBack().GetCause()
 	endTurn, err := u.client.takeTurn(ctx, header)
 	if err != nil {
 		return nil, err

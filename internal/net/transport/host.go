@@ -45,7 +45,7 @@ type tcpNetwork struct{}
 
 // Dial has the kernel keep the time. A timer in a starved process would end connections that had long been made.
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	d := net.Dialer{Timeout: lookUpTimeout, Control: func(_, _ string, raw syscall.RawConn) error { return limitSilence(raw, DialTimeout) }}
+	d := net.Dialer{Timeout: lookUpTimeout, Control: prepareDial}
 	c, err := d.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -54,6 +54,7 @@ func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err := limitSilence(raw, 0); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	SuitDistance(c.(*net.TCPConn)) // a relay's onward connection gets no socket
 	return c, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,6 +37,7 @@ type socket struct {
 	writes atomic.Uint64 // begun plus finished, so odd during one
 	meter  *meter        // nil unless its bytes are counted
 	pulse  *Pulse        // may be nil
+	gauge  *gauge        // nil unless it is TCP; guarded by sending
 	leave  func()        // ends a handshake's turn; nil unless it has one
 
 	onFlow atomic.Pointer[func()] // see OnFlow
@@ -46,15 +48,17 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) *socket {
+	var g *gauge
 	if tcp, ok := c.(*net.TCPConn); ok {
 		SuitDistance(tcp)
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Without the option, latency under load is worse and nothing else.
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
+			g = &gauge{raw: raw, peer: tcp.RemoteAddr()}
 		}
 		c = nonblock.Wrap(tcp)
 	}
-	return &socket{Conn: c, reader: c}
+	return &socket{Conn: c, reader: c, gauge: g}
 }
 
 // endTurn comes before anything that might wait for the peer.
@@ -99,6 +103,9 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // send closes the socket if it fails, since its caller may have nobody to tell.
 func (s *socket) send(p []byte) (sent int, err error) {
+	if s.gauge != nil && len(p) >= recordBytes {
+		defer s.gauge.wrote(time.Now())
+	}
 	for sent < len(p) && err == nil {
 		var n int
 		s.writes.Add(1)

@@ -110,6 +110,7 @@ type Status struct {
 	HungUpStores     []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
 	DiskFaults       map[string]*DiskFault  `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node, as each has lately told this server
 	DiskCare         map[string]*DiskCare   `protobuf:"bytes,65,rep,name=disk_care,json=diskCare,proto3" json:"disk_care,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // by store, likewise
+	HeldBack         map[string]*HeldBack   `protobuf:"bytes,80,rep,name=held_back,json=heldBack,proto3" json:"held_back,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // by store, likewise
 	Full             bool                   `protobuf:"varint,61,opt,name=full,proto3" json:"full,omitempty"`                                                                                                        // it is the primary, and refuses what takes space
 	DamagedDatabases []string               `protobuf:"bytes,62,rep,name=damaged_databases,json=damagedDatabases,proto3" json:"damaged_databases,omitempty"`                                                         // the folders that this server has set aside
 	LinkPolicy       *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
@@ -368,6 +369,13 @@ func (x *Status) GetDiskFaults() map[string]*DiskFault {
 func (x *Status) GetDiskCare() map[string]*DiskCare {
 	if x != nil {
 		return x.DiskCare
+	}
+	return nil
+}
+
+func (x *Status) GetHeldBack() map[string]*HeldBack {
+	if x != nil {
+		return x.HeldBack
 	}
 	return nil
 }
@@ -922,7 +930,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xb6\x0e\n" +
+	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xc6\x0f\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -959,7 +967,8 @@ const file_status_proto_rawDesc = "" +
 	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x12B\n" +
 	"\vdisk_faults\x18< \x03(\v2!.twinfs.v1.Status.DiskFaultsEntryR\n" +
 	"diskFaults\x12<\n" +
-	"\tdisk_care\x18A \x03(\v2\x1f.twinfs.v1.Status.DiskCareEntryR\bdiskCare\x12\x12\n" +
+	"\tdisk_care\x18A \x03(\v2\x1f.twinfs.v1.Status.DiskCareEntryR\bdiskCare\x12<\n" +
+	"\theld_back\x18P \x03(\v2\x1f.twinfs.v1.Status.HeldBackEntryR\bheldBack\x12\x12\n" +
 	"\x04full\x18= \x01(\bR\x04full\x12+\n" +
 	"\x11damaged_databases\x18> \x03(\tR\x10damagedDatabases\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
@@ -977,7 +986,10 @@ const file_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
 	"\rDiskCareEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01\x1aP\n" +
+	"\rHeldBackEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.HeldBackR\x05value:\x028\x01J\x04\ba\x10b\"\xb6\x01\n" +
 	"\bActivity\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x18\n" +
@@ -1041,7 +1053,7 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_status_proto_goTypes = []any{
 	(PeerBuild_Fit)(0),     // 0: twinfs.v1.PeerBuild.Fit
 	(*Status)(nil),         // 1: twinfs.v1.Status
@@ -1053,43 +1065,47 @@ var file_status_proto_goTypes = []any{
 	(*Event)(nil),          // 7: twinfs.v1.Event
 	nil,                    // 8: twinfs.v1.Status.DiskFaultsEntry
 	nil,                    // 9: twinfs.v1.Status.DiskCareEntry
-	(*StoreInfo)(nil),      // 10: twinfs.v1.StoreInfo
-	(*Backlog)(nil),        // 11: twinfs.v1.Backlog
-	(*SnapshotTotals)(nil), // 12: twinfs.v1.SnapshotTotals
-	(*Position)(nil),       // 13: twinfs.v1.Position
-	(*LinkPolicy)(nil),     // 14: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),        // 15: twinfs.v1.LinkUse
-	(*Forwarded)(nil),      // 16: twinfs.v1.Forwarded
-	(*LostChange)(nil),     // 17: twinfs.v1.LostChange
-	(*DiskFault)(nil),      // 18: twinfs.v1.DiskFault
-	(*DiskCare)(nil),       // 19: twinfs.v1.DiskCare
+	nil,                    // 10: twinfs.v1.Status.HeldBackEntry
+	(*StoreInfo)(nil),      // 11: twinfs.v1.StoreInfo
+	(*Backlog)(nil),        // 12: twinfs.v1.Backlog
+	(*SnapshotTotals)(nil), // 13: twinfs.v1.SnapshotTotals
+	(*Position)(nil),       // 14: twinfs.v1.Position
+	(*LinkPolicy)(nil),     // 15: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),        // 16: twinfs.v1.LinkUse
+	(*Forwarded)(nil),      // 17: twinfs.v1.Forwarded
+	(*LostChange)(nil),     // 18: twinfs.v1.LostChange
+	(*DiskFault)(nil),      // 19: twinfs.v1.DiskFault
+	(*DiskCare)(nil),       // 20: twinfs.v1.DiskCare
+	(*HeldBack)(nil),       // 21: twinfs.v1.HeldBack
 }
 var file_status_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	10, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	11, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
-	12, // 3: twinfs.v1.Status.snapshots:type_name -> twinfs.v1.SnapshotTotals
+	11, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	12, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
+	13, // 3: twinfs.v1.Status.snapshots:type_name -> twinfs.v1.SnapshotTotals
 	7,  // 4: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	13, // 5: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	14, // 5: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
 	4,  // 6: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
 	8,  // 7: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
 	9,  // 8: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
-	14, // 9: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	15, // 10: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	3,  // 11: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	16, // 12: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
-	17, // 13: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
-	2,  // 14: twinfs.v1.Status.activity:type_name -> twinfs.v1.Activity
-	0,  // 15: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	5,  // 16: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	13, // 17: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	18, // 18: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	19, // 19: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 9: twinfs.v1.Status.held_back:type_name -> twinfs.v1.Status.HeldBackEntry
+	15, // 10: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	16, // 11: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	3,  // 12: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	17, // 13: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
+	18, // 14: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
+	2,  // 15: twinfs.v1.Status.activity:type_name -> twinfs.v1.Activity
+	0,  // 16: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	5,  // 17: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	14, // 18: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	19, // 19: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	20, // 20: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	21, // 21: twinfs.v1.Status.HeldBackEntry.value:type_name -> twinfs.v1.HeldBack
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1109,7 +1125,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

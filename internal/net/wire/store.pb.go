@@ -491,8 +491,9 @@ type UploadHeader struct {
 	Growing bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
 	// Whose share of the link it counts against. This is believed only of a peer that
 	// acts for many users, with a session's grant, which names none of them.
-	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
-	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
+	User          uint32         `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
+	TellPrimary   bool           `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"`                       // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
+	HeldBack      HeldBack_Cause `protobuf:"varint,80,opt,name=held_back,json=heldBack,proto3,enum=twinfs.v1.HeldBack_Cause" json:"held_back,omitempty"` // what has lately limited the client's streams, which only a sender can tell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *UploadHeader) GetTellPrimary() bool {
 		return x.TellPrimary
 	}
 	return false
+}
+
+func (x *UploadHeader) GetHeldBack() HeldBack_Cause {
+	if x != nil {
+		return x.HeldBack
+	}
+	return HeldBack_NONE
 }
 
 // PutBlob is a whole small upload.
@@ -1487,7 +1495,7 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xeb\x01\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xa3\x02\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1495,7 +1503,8 @@ const file_store_proto_rawDesc = "" +
 	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x12\x18\n" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
-	"\ftell_primary\x18\a \x01(\bR\vtellPrimaryB\n" +
+	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x126\n" +
+	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBackB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
@@ -1616,12 +1625,13 @@ var file_store_proto_goTypes = []any{
 	(*Receipt)(nil),           // 22: twinfs.v1.Receipt
 	(*Failure)(nil),           // 23: twinfs.v1.Failure
 	(*Grant)(nil),             // 24: twinfs.v1.Grant
-	(*Pass)(nil),              // 25: twinfs.v1.Pass
-	(*Milestone)(nil),         // 26: twinfs.v1.Milestone
-	(*Ancestry)(nil),          // 27: twinfs.v1.Ancestry
-	(*Blob)(nil),              // 28: twinfs.v1.Blob
-	(*Extent)(nil),            // 29: twinfs.v1.Extent
-	(*DiskFault)(nil),         // 30: twinfs.v1.DiskFault
+	(HeldBack_Cause)(0),       // 25: twinfs.v1.HeldBack.Cause
+	(*Pass)(nil),              // 26: twinfs.v1.Pass
+	(*Milestone)(nil),         // 27: twinfs.v1.Milestone
+	(*Ancestry)(nil),          // 28: twinfs.v1.Ancestry
+	(*Blob)(nil),              // 29: twinfs.v1.Blob
+	(*Extent)(nil),            // 30: twinfs.v1.Extent
+	(*DiskFault)(nil),         // 31: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
 	21, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
@@ -1637,51 +1647,52 @@ var file_store_proto_depIdxs = []int32{
 	3,  // 10: twinfs.v1.StoreReply.chunk:type_name -> twinfs.v1.Chunk
 	24, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
 	21, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
-	8,  // 13: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
-	3,  // 14: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
-	8,  // 15: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
-	22, // 16: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
-	2,  // 17: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
-	24, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
-	1,  // 19: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
-	25, // 20: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
-	24, // 21: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
-	22, // 22: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
-	16, // 23: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
-	16, // 24: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
-	17, // 25: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
-	1,  // 26: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
-	1,  // 27: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
-	18, // 28: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
-	15, // 29: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
-	26, // 30: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
-	27, // 31: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
-	28, // 32: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
-	21, // 33: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
-	28, // 34: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
-	29, // 35: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
-	1,  // 36: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
-	2,  // 37: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	19, // 38: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	26, // 39: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
-	30, // 40: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 41: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 42: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 43: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 44: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 45: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 46: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 47: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 48: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 49: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 50: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 51: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	20, // 52: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	47, // [47:53] is the sub-list for method output_type
-	41, // [41:47] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 13: twinfs.v1.UploadHeader.held_back:type_name -> twinfs.v1.HeldBack.Cause
+	8,  // 14: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
+	3,  // 15: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
+	8,  // 16: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
+	22, // 17: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
+	2,  // 18: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
+	24, // 19: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
+	1,  // 20: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
+	26, // 21: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
+	24, // 22: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
+	22, // 23: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
+	16, // 24: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
+	16, // 25: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
+	17, // 26: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
+	1,  // 27: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
+	1,  // 28: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
+	18, // 29: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
+	15, // 30: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
+	27, // 31: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
+	28, // 32: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
+	29, // 33: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
+	21, // 34: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
+	29, // 35: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
+	30, // 36: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
+	1,  // 37: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
+	2,  // 38: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
+	19, // 39: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	27, // 40: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	31, // 41: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 42: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 43: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 44: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	12, // 45: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 46: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 47: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 48: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 49: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 50: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	3,  // 51: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 52: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	20, // 53: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	48, // [48:54] is the sub-list for method output_type
+	42, // [42:48] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -200,6 +200,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.Growing = m.Growing
 	r.User = m.User
 	r.TellPrimary = m.TellPrimary
+	r.HeldBack = m.HeldBack
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
 		r.Forward = &tmpVal
@@ -759,6 +760,9 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.TellPrimary != that.TellPrimary {
+		return false
+	}
+	if this.HeldBack != that.HeldBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1703,6 +1707,13 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.TellPrimary {
 		i--
@@ -2818,6 +2829,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 	}
 	if m.TellPrimary {
 		n += 2
+	}
+	if m.HeldBack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4358,6 +4372,25 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TellPrimary = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)
+			}
+			m.HeldBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBack |= HeldBack_Cause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

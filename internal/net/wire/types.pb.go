@@ -137,6 +137,58 @@ func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
 	return file_types_proto_rawDescGZIP(), []int{13, 0}
 }
 
+type HeldBack_Cause int32
+
+const (
+	HeldBack_NONE           HeldBack_Cause = 0
+	HeldBack_SEND_BUFFER    HeldBack_Cause = 1
+	HeldBack_RECEIVE_BUFFER HeldBack_Cause = 2
+	HeldBack_LOSS           HeldBack_Cause = 3 // under a congestion control that slows down for each lost packet
+)
+
+// Enum value maps for HeldBack_Cause.
+var (
+	HeldBack_Cause_name = map[int32]string{
+		0: "NONE",
+		1: "SEND_BUFFER",
+		2: "RECEIVE_BUFFER",
+		3: "LOSS",
+	}
+	HeldBack_Cause_value = map[string]int32{
+		"NONE":           0,
+		"SEND_BUFFER":    1,
+		"RECEIVE_BUFFER": 2,
+		"LOSS":           3,
+	}
+)
+
+func (x HeldBack_Cause) Enum() *HeldBack_Cause {
+	p := new(HeldBack_Cause)
+	*p = x
+	return p
+}
+
+func (x HeldBack_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HeldBack_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_types_proto_enumTypes[2].Descriptor()
+}
+
+func (HeldBack_Cause) Type() protoreflect.EnumType {
+	return &file_types_proto_enumTypes[2]
+}
+
+func (x HeldBack_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HeldBack_Cause.Descriptor instead.
+func (HeldBack_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type DiskFault_Kind int32
 
 const (
@@ -182,11 +234,11 @@ func (x DiskFault_Kind) String() string {
 }
 
 func (DiskFault_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_types_proto_enumTypes[2].Descriptor()
+	return file_types_proto_enumTypes[3].Descriptor()
 }
 
 func (DiskFault_Kind) Type() protoreflect.EnumType {
-	return &file_types_proto_enumTypes[2]
+	return &file_types_proto_enumTypes[3]
 }
 
 func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
@@ -195,7 +247,7 @@ func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskFault_Kind.Descriptor instead.
 func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18, 0}
+	return file_types_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Failure is an Error as it crosses the network.
@@ -1410,6 +1462,68 @@ func (x *StoreInfo) GetFull() bool {
 	return false
 }
 
+// HeldBack says that TCP, and not the path or the programs, has lately limited a stream.
+type HeldBack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause HeldBack_Cause         `protobuf:"varint,1,opt,name=cause,proto3,enum=twinfs.v1.HeldBack_Cause" json:"cause,omitempty"`
+	// The store that reports it is the end that is empty.
+	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a client's credential
+	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`     // a host
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldBack) Reset() {
+	*x = HeldBack{}
+	mi := &file_types_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldBack) ProtoMessage() {}
+
+func (x *HeldBack) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldBack.ProtoReflect.Descriptor instead.
+func (*HeldBack) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HeldBack) GetCause() HeldBack_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return HeldBack_NONE
+}
+
+func (x *HeldBack) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *HeldBack) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // Position is a place in the journal's history. Positions order by epoch first.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1421,7 +1535,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1547,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1560,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Position) GetEpoch() uint64 {
@@ -1478,7 +1592,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1604,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1617,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Milestone) GetEpoch() uint64 {
@@ -1553,7 +1667,7 @@ type Ancestry struct {
 
 func (x *Ancestry) Reset() {
 	*x = Ancestry{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1679,7 @@ func (x *Ancestry) String() string {
 func (*Ancestry) ProtoMessage() {}
 
 func (x *Ancestry) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1692,7 @@ func (x *Ancestry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
 func (*Ancestry) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ancestry) GetEpochs() []*Milestone {
@@ -1614,7 +1728,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1740,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1753,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -1674,7 +1788,7 @@ type DiskFault struct {
 
 func (x *DiskFault) Reset() {
 	*x = DiskFault{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1800,7 @@ func (x *DiskFault) String() string {
 func (*DiskFault) ProtoMessage() {}
 
 func (x *DiskFault) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1813,7 @@ func (x *DiskFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
 func (*DiskFault) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiskFault) GetKind() DiskFault_Kind {
@@ -1844,7 +1958,16 @@ const file_types_proto_rawDesc = "" +
 	"\x02UP\x10\x00\x12\b\n" +
 	"\x04DOWN\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\b\n" +
-	"\x04GONE\x10\x03\"2\n" +
+	"\x04GONE\x10\x03\"\xa1\x01\n" +
+	"\bHeldBack\x12/\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\x05cause\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"@\n" +
+	"\x05Cause\x12\b\n" +
+	"\x04NONE\x10\x00\x12\x0f\n" +
+	"\vSEND_BUFFER\x10\x01\x12\x12\n" +
+	"\x0eRECEIVE_BUFFER\x10\x02\x12\b\n" +
+	"\x04LOSS\x10\x03\"2\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa0\x01\n" +
@@ -1887,52 +2010,55 @@ func file_types_proto_rawDescGZIP() []byte {
 	return file_types_proto_rawDescData
 }
 
-var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_types_proto_goTypes = []any{
 	(Digest_Algorithm)(0), // 0: twinfs.v1.Digest.Algorithm
 	(StoreInfo_State)(0),  // 1: twinfs.v1.StoreInfo.State
-	(DiskFault_Kind)(0),   // 2: twinfs.v1.DiskFault.Kind
-	(*Failure)(nil),       // 3: twinfs.v1.Failure
-	(*Ref)(nil),           // 4: twinfs.v1.Ref
-	(*Caller)(nil),        // 5: twinfs.v1.Caller
-	(*Attr)(nil),          // 6: twinfs.v1.Attr
-	(*Digest)(nil),        // 7: twinfs.v1.Digest
-	(*BlobID)(nil),        // 8: twinfs.v1.BlobID
-	(*Copy)(nil),          // 9: twinfs.v1.Copy
-	(*Blob)(nil),          // 10: twinfs.v1.Blob
-	(*Pass)(nil),          // 11: twinfs.v1.Pass
-	(*Extent)(nil),        // 12: twinfs.v1.Extent
-	(*Layout)(nil),        // 13: twinfs.v1.Layout
-	(*Receipt)(nil),       // 14: twinfs.v1.Receipt
-	(*Grant)(nil),         // 15: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 16: twinfs.v1.StoreInfo
-	(*Position)(nil),      // 17: twinfs.v1.Position
-	(*Milestone)(nil),     // 18: twinfs.v1.Milestone
-	(*Ancestry)(nil),      // 19: twinfs.v1.Ancestry
-	(*Record)(nil),        // 20: twinfs.v1.Record
-	(*DiskFault)(nil),     // 21: twinfs.v1.DiskFault
+	(HeldBack_Cause)(0),   // 2: twinfs.v1.HeldBack.Cause
+	(DiskFault_Kind)(0),   // 3: twinfs.v1.DiskFault.Kind
+	(*Failure)(nil),       // 4: twinfs.v1.Failure
+	(*Ref)(nil),           // 5: twinfs.v1.Ref
+	(*Caller)(nil),        // 6: twinfs.v1.Caller
+	(*Attr)(nil),          // 7: twinfs.v1.Attr
+	(*Digest)(nil),        // 8: twinfs.v1.Digest
+	(*BlobID)(nil),        // 9: twinfs.v1.BlobID
+	(*Copy)(nil),          // 10: twinfs.v1.Copy
+	(*Blob)(nil),          // 11: twinfs.v1.Blob
+	(*Pass)(nil),          // 12: twinfs.v1.Pass
+	(*Extent)(nil),        // 13: twinfs.v1.Extent
+	(*Layout)(nil),        // 14: twinfs.v1.Layout
+	(*Receipt)(nil),       // 15: twinfs.v1.Receipt
+	(*Grant)(nil),         // 16: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 17: twinfs.v1.StoreInfo
+	(*HeldBack)(nil),      // 18: twinfs.v1.HeldBack
+	(*Position)(nil),      // 19: twinfs.v1.Position
+	(*Milestone)(nil),     // 20: twinfs.v1.Milestone
+	(*Ancestry)(nil),      // 21: twinfs.v1.Ancestry
+	(*Record)(nil),        // 22: twinfs.v1.Record
+	(*DiskFault)(nil),     // 23: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
-	7,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
+	8,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
 	0,  // 1: twinfs.v1.Digest.algorithm:type_name -> twinfs.v1.Digest.Algorithm
-	8,  // 2: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
-	9,  // 3: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
-	11, // 4: twinfs.v1.Blob.passes:type_name -> twinfs.v1.Pass
-	14, // 5: twinfs.v1.Pass.receipt:type_name -> twinfs.v1.Receipt
-	12, // 6: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
-	10, // 7: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
-	8,  // 8: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
-	9,  // 9: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
+	9,  // 2: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
+	10, // 3: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
+	12, // 4: twinfs.v1.Blob.passes:type_name -> twinfs.v1.Pass
+	15, // 5: twinfs.v1.Pass.receipt:type_name -> twinfs.v1.Receipt
+	13, // 6: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
+	11, // 7: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
+	9,  // 8: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
+	10, // 9: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
 	1,  // 10: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	17, // 11: twinfs.v1.Milestone.committed:type_name -> twinfs.v1.Position
-	18, // 12: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
-	2,  // 13: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 11: twinfs.v1.HeldBack.cause:type_name -> twinfs.v1.HeldBack.Cause
+	19, // 12: twinfs.v1.Milestone.committed:type_name -> twinfs.v1.Position
+	20, // 13: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
+	3,  // 14: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1945,8 +2071,8 @@ func file_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   19,
+			NumEnums:      4,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

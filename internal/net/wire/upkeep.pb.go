@@ -392,6 +392,7 @@ type StoreHeartbeat struct {
 	Credentials   []*ClientCredential `protobuf:"bytes,20,rep,name=credentials,proto3" json:"credentials,omitempty"` // the reply's revoked lists those to refuse
 	Disk          *DiskFault          `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`               // absent while the disk is sound
 	Care          *DiskCare           `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
+	HeldBack      *HeldBack           `protobuf:"bytes,80,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	Fetched       uint64              `protobuf:"varint,144,opt,name=fetched,proto3" json:"fetched,omitempty"`   // bytes of other stores' copies that have arrived since the last heartbeat
 	Milestone     *Milestone          `protobuf:"bytes,42,opt,name=milestone,proto3" json:"milestone,omitempty"` // as in RegisterStore
 	unknownFields protoimpl.UnknownFields
@@ -494,6 +495,13 @@ func (x *StoreHeartbeat) GetDisk() *DiskFault {
 func (x *StoreHeartbeat) GetCare() *DiskCare {
 	if x != nil {
 		return x.Care
+	}
+	return nil
+}
+
+func (x *StoreHeartbeat) GetHeldBack() *HeldBack {
+	if x != nil {
+		return x.HeldBack
 	}
 	return nil
 }
@@ -1287,7 +1295,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
 	"\x05stamp\x18) \x01(\x04R\x05stamp\x122\n" +
-	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestoneJ\x04\b\a\x10\b\"\xb5\x03\n" +
+	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestoneJ\x04\b\a\x10\b\"\xe7\x03\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1299,7 +1307,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12=\n" +
 	"\vcredentials\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\vcredentials\x12(\n" +
 	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
-	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\x12\x19\n" +
+	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\x120\n" +
+	"\theld_back\x18P \x01(\v2\x13.twinfs.v1.HeldBackR\bheldBack\x12\x19\n" +
 	"\afetched\x18\x90\x01 \x01(\x04R\afetched\x122\n" +
 	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\"\xab\x01\n" +
 	"\bDiskCare\x12+\n" +
@@ -1408,10 +1417,11 @@ var file_upkeep_proto_goTypes = []any{
 	(*Evict)(nil),            // 15: twinfs.v1.Evict
 	(*Milestone)(nil),        // 16: twinfs.v1.Milestone
 	(*DiskFault)(nil),        // 17: twinfs.v1.DiskFault
-	(*BlobID)(nil),           // 18: twinfs.v1.BlobID
-	(*Copy)(nil),             // 19: twinfs.v1.Copy
-	(*StoreInfo)(nil),        // 20: twinfs.v1.StoreInfo
-	(*SlowHolder)(nil),       // 21: twinfs.v1.SlowHolder
+	(*HeldBack)(nil),         // 18: twinfs.v1.HeldBack
+	(*BlobID)(nil),           // 19: twinfs.v1.BlobID
+	(*Copy)(nil),             // 20: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 21: twinfs.v1.StoreInfo
+	(*SlowHolder)(nil),       // 22: twinfs.v1.SlowHolder
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1427,21 +1437,22 @@ var file_upkeep_proto_depIdxs = []int32{
 	5,  // 10: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
 	17, // 11: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
 	4,  // 12: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
-	16, // 13: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
-	18, // 14: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	19, // 15: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 16: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	20, // 17: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	16, // 18: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
-	11, // 19: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	13, // 20: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 21: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
-	21, // 22: twinfs.v1.UpkeepReply.slow_holders:type_name -> twinfs.v1.SlowHolder
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 13: twinfs.v1.StoreHeartbeat.held_back:type_name -> twinfs.v1.HeldBack
+	16, // 14: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
+	19, // 15: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	20, // 16: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 17: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	21, // 18: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	16, // 19: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
+	11, // 20: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	13, // 21: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
+	5,  // 22: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
+	22, // 23: twinfs.v1.UpkeepReply.slow_holders:type_name -> twinfs.v1.SlowHolder
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }

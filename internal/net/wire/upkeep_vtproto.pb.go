@@ -159,6 +159,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.LinkReceived = m.LinkReceived
 	r.Disk = m.Disk.CloneVT()
 	r.Care = m.Care.CloneVT()
+	r.HeldBack = m.HeldBack.CloneVT()
 	r.Fetched = m.Fetched
 	r.Milestone = m.Milestone.CloneVT()
 	if rhs := m.Credentials; rhs != nil {
@@ -749,6 +750,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if !this.Care.EqualVT(that.Care) {
+		return false
+	}
+	if !this.HeldBack.EqualVT(that.HeldBack) {
 		return false
 	}
 	if this.Fetched != that.Fetched {
@@ -1494,6 +1498,18 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.HeldBack != nil {
+		size, err := m.HeldBack.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Care != nil {
 		size, err := m.Care.MarshalToSizedBufferVT(dAtA[:i])
@@ -2464,6 +2480,10 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	}
 	if m.Care != nil {
 		l = m.Care.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldBack != nil {
+		l = m.HeldBack.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Fetched != 0 {
@@ -3679,6 +3699,42 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				m.Care = &DiskCare{}
 			}
 			if err := m.Care.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HeldBack == nil {
+				m.HeldBack = &HeldBack{}
+			}
+			if err := m.HeldBack.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -16,9 +16,8 @@ import (
 )
 
 // streamFiles keeps saving a file that passes the thresholds of package sizes. It must be saved unless a
-// fault is near, and must then have its bytes for any client that gets a current answer.
+// fault excuses that, and must then have its bytes for any client that gets a current answer.
 func (r *run) streamFiles(ctx context.Context) {
-	const aftermath = 30 * time.Second // of a fault
 	clients := slices.Clone(r.clients)
 	if r.centre != nil {
 		clients = append(clients, r.centre, r.centre)
@@ -28,7 +27,10 @@ func (r *run) streamFiles(ctx context.Context) {
 		data := make([]byte, 256<<10+rand.IntN(oneOf(256<<10, 2<<20)))
 		_, _ = rand.NewChaCha8([32]byte{byte(round)}).Read(data) // it never fails
 		if err := writeInPieces(ctx, writer, name, data); err != nil {
-			r.suspect(began.Add(-aftermath), func(faults.Episode) bool { return true }, "%s could not save %s, of %d bytes: %v", writer.Name, name, len(data), err)
+			excuses := func(e faults.Episode) bool {
+				return e.Refusals || e.NoSpace || slices.Contains(e.Killed, writer.Name) || slices.Contains(e.Hung, writer.Name)
+			}
+			r.suspect(began, excuses, "%s could not save %s, of %d bytes: %v", writer.Name, name, len(data), err)
 			data = nil
 		}
 		for range 2 {

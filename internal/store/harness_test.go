@@ -47,6 +47,7 @@ type rig struct {
 	user    *transport.Dialer
 	client  *storeclient.Client
 	primary *storeclient.Client
+	retired bool // stores that start know the old protocol to be
 
 	sites    atomic.Uint32
 	blobs    atomic.Uint64
@@ -67,6 +68,7 @@ type node struct {
 	capacity     int64
 	timeout      time.Duration
 	stop         func()
+	wrap         func(net.Conn) net.Conn // if set, for each connection that it accepts
 	incarnation  atomic.Uint64
 	stamp        atomic.Uint64                  // of its last registration
 	given, shown atomic.Pointer[wire.Milestone] // by the primary, and by the last registration
@@ -191,6 +193,9 @@ func (n *node) serve(l net.Listener) {
 	r := n.rig
 	ctx, cancel := context.WithCancel(context.Background())
 	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.meddle)), Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
+	if r.retired {
+		r.check(o.Dialer.Cred.Gate().Retire())
+	}
 	if b, ok := r.t.(*testing.B); ok {
 		o.FS, o.Dir = nil, b.TempDir()
 	}
@@ -284,6 +289,9 @@ type listener struct {
 
 func (l listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
+	if err == nil && l.node.wrap != nil {
+		c = l.node.wrap(c)
+	}
 	return conn{c, l.node}, err
 }
 

@@ -134,6 +134,7 @@ type server struct {
 	uploadCount    uploadCount
 	unhashed       chan struct{} // see digester
 	attempts       attempts
+	junctions      junctions
 	revocations    *revocations
 	repair, urgent *semaphore.Weighted // memory for commands
 }
@@ -163,6 +164,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	}
 	s.milestones.news = wait.NewNotifier()
 	s.unhashed = make(chan struct{}, maxUnhashed)
+	s.junctions.all = map[junctionKey]*junction{}
 	s.attempts.byBlob = map[disk.Blob]overlap{}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync/atomic"
 
@@ -30,21 +29,16 @@ func (p *boundedPart) UnmarshalVT(data []byte) error {
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
 	return s.serveStream(func(timer peerTimer) error {
-		var last boundedPart
-		defer last.Release()
-		next := func() (*wire.UploadPart, error) {
-			last.Release() // the wait may be long
-			err := timer.during(func() error { return stream.RecvMsg(&last) })
-			if errors.Is(err, io.EOF) {
-				err = wire.Errorf(wire.Invalid, "the upload ended before its last part")
-			}
-			return &last.UploadPart, err
-		}
-		first, err := next()
+		parts := partReader{own: stream, timer: timer}
+		defer parts.release()
+		first, err := parts.next()
 		if err != nil {
 			return err
 		}
 		header := first.Header
+		if parts.junction, err = s.junctions.begin(ctx, header.GetTicket()); err != nil {
+			return err
+		}
 		s.uploadCount.open.Add(1)
 		defer s.uploadCount.open.Add(-1)
 		release, err := s.admit(ctx, header)
@@ -60,7 +54,7 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 					return nil, err
 				}
 			}
-			part, err := next()
+			part, err := parts.next()
 			w.taken += uint64(len(part.GetData()))
 			return part, err
 		})
@@ -182,7 +176,8 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		}
 		s.uploadCount.heldUp.Add(1)
 		defer s.uploadCount.heldUp.Add(-1)
-		onward.send(part)
+		// The next store would take any other field for this one's word.
+		onward.send(&wire.UploadPart{Data: part.Data, Last: part.Last, Size: part.Size, Checksum: part.Checksum})
 		return part, nil
 	})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/sizes"
@@ -29,12 +28,6 @@ const (
 	idleTicks    = 600 // without use, before its connections are closed
 )
 
-const (
-	wideConns = 2
-	wideAfter = 32 // large reads from a store, before more connections are worth making
-	wideLoad  = 4  // operations in progress, likewise
-)
-
 type peerKey struct {
 	id      uint32
 	address string
@@ -50,12 +43,8 @@ type peer struct {
 	// spare connects only when a ping is overdue. On a slow link that ping may just
 	// be waiting behind our own data.
 	spare wire.StoreClient
-	// wide connects only when there are many large transfers at once. One connection is
-	// decrypted by one processor.
-	wide [wideConns]*grpc.ClientConn
+	lanes lanes // the first is bulk
 
-	reads        atomic.Uint32   // large ones, ever
-	uploads      atomic.Uint32   // likewise, beside other work
 	load         atomic.Int32    // operations in progress
 	firstAllowed atomic.Uint64   // by the store, at the start of the last large upload
 	heard        atomic.Bool     // since the last tick
@@ -123,56 +112,24 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
 	p.firstAllowed.Store(sizes.FirstWindow)
-	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
-		class := transport.SmallContents
-		if client == &p.bulk {
-			class = transport.BulkContents
+	const spare = 1 + wire.MaxLanes // quick comes first, and then the lanes
+	for i := range spare + 1 {
+		class := transport.BulkContents
+		if i == 0 || i == spare {
+			class = transport.SmallContents
 		}
 		conn, err := c.detours.Dialer().For(class).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
 		}
-		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
+		p.conns = append(p.conns, conn)
 	}
-	for i := range p.wide {
-		conn, err := c.detours.Dialer().For(transport.BulkContents).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
-		if err != nil {
-			p.close()
-			return nil, err
-		}
-		p.conns, p.wide[i] = append(p.conns, conn), conn
+	for i, conn := range p.conns[1:spare] {
+		p.lanes.all[i].conn, p.lanes.all[i].StoreClient = conn, wire.NewStoreClient(conn)
 	}
+	p.quick, p.spare, p.bulk, p.lanes.pulse = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[spare]), p.lanes.all[0].StoreClient, &p.pulse
 	return p, nil
-}
-
-// forRead returns the connection for a large read, which never waits for a wide one.
-func (p *peer) forRead() wire.StoreClient {
-	turn := p.reads.Add(1) % (wideConns + 1)
-	if turn == wideConns || p.reads.Load() < wideAfter {
-		return p.bulk
-	}
-	conn := p.wide[turn]
-	if conn.GetState() != connectivity.Ready {
-		if p.load.Load() >= wideLoad {
-			conn.Connect()
-		}
-		return p.bulk
-	}
-	return wire.NewStoreClient(conn)
-}
-
-// forUpload returns the connection for a large upload. Those that cross the link
-// together are spread out, since each lost packet slows all that share its connection.
-func (p *peer) forUpload() wire.StoreClient {
-	if !p.far || p.load.Load() == 1 {
-		return p.bulk
-	}
-	turn := p.uploads.Add(1) % (wideConns + 1)
-	if turn == wideConns || p.wide[turn].GetState() == connectivity.TransientFailure {
-		return p.bulk
-	}
-	return wire.NewStoreClient(p.wide[turn])
 }
 
 func (p *peer) atRest() bool {

@@ -245,12 +245,15 @@ func (r *reading) from(ctx context.Context, h holder) error {
 		return err
 	}
 	defer op.end()
-	chunks, err := op.peer.forRead().Read(op, r.client.readRequest(h, r.Range))
+	lane := op.peer.lanes.take()
+	defer lane.release()
+	chunks, err := lane.Read(op, r.client.readRequest(h, r.Range))
 	var chunk reusedChunk
 	defer chunk.release()
 	for err == nil {
 		if err = chunks.RecvMsg(&chunk); err == nil {
 			op.peer.heard.Store(true)
+			op.peer.lanes.carried(len(chunk.Data))
 			if err := r.verify(&chunk.Chunk); err != nil {
 				return err
 			}

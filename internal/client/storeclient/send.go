@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
@@ -123,22 +124,30 @@ func sourceFailure(ctx context.Context, err error) error {
 
 // A Stream is one large upload to one store. It must be closed.
 type Stream struct {
-	op    *operation
-	flow  pace.Flow
-	clock *stages.Clock
-	parts wire.Store_UploadClient
+	op     *operation
+	flow   pace.Flow
+	clock  *stages.Clock
+	parts  wire.Store_UploadClient
+	lane   *lane // which has that stream
+	spread spread
 
 	sent, allowed uint64
 	answered      bool
 }
 
 func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
+	ctx, fail := context.WithCancelCause(ctx)
 	op, err := c.begin(ctx, to)
 	if err != nil {
+		fail(nil)
 		return nil, err
 	}
+	if c.opts.Dialer.Retired() {
+		header.Ticket = rand.Uint64()
+	}
 	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
+	s.lane, s.spread = op.peer.lanes.take(), spread{op: op, fail: fail, ticket: header.Ticket}
+	if s.parts, err = s.lane.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
 		err = s.Send(&wire.UploadPart{Header: header})
@@ -165,7 +174,11 @@ func (s *Stream) Send(part *wire.UploadPart) error {
 
 func (s *Stream) send(part *wire.UploadPart) error {
 	s.sent += uint64(len(part.Data))
-	err := s.parts.Send(part)
+	part, err := s.spread.send(part)
+	if err != nil {
+		return err
+	}
+	err = s.parts.Send(part)
 	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
 		_, err = s.finish()
 		return cmp.Or(err, wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name))
@@ -205,6 +218,8 @@ func (s *Stream) Receipt() (*wire.Receipt, error) {
 // Close abandons the upload, unless it has ended.
 func (s *Stream) Close() {
 	s.op.peer.client.opts.Pacer.End(s.flow)
+	s.spread.close()
+	s.lane.release()
 	s.op.end()
 }
 

@@ -22,8 +22,19 @@ type fastMessage interface {
 
 func (codec) Name() string { return "proto" }
 
+// An Encoded is a message that can be sent once, by any goroutine, after its bytes have been reused.
+type Encoded struct{ data mem.BufferSlice }
+
+// Encode makes the copy that sending the message would have made.
+func Encode(message proto.Message) (*Encoded, error) {
+	data, err := codec{}.Marshal(message)
+	return &Encoded{data}, err
+}
+
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
+	case *Encoded:
+		return m.data, nil
 	case fastMessage:
 		buffer := newBuffer(m.SizeVT())
 		if _, err := m.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {

@@ -221,6 +221,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	info.identity.OldProtocol = versionIn(secure.ConnectionState().NegotiatedProtocol) == wire.OldestProtocol
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	socket.pulse = h.pulse
+	h.pulse.noteDistance(socket.nearby)
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	c.alerted = h.cred.Refused

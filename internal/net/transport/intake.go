@@ -29,7 +29,7 @@ const (
 
 var bulkCalls = map[string]bool{
 	wire.Meta_Calls_FullMethodName: true, wire.Store_Calls_FullMethodName: true, wire.Store_Upload_FullMethodName: true,
-	wire.Forwarder_Forward_FullMethodName: true,
+	wire.Store_Lane_FullMethodName: true, wire.Forwarder_Forward_FullMethodName: true,
 }
 
 // An intake is the connection of a peer that has limits.
@@ -113,6 +113,7 @@ type callUsage struct {
 	limits *peerLimits
 	who    limits.Person
 	bulk   bool
+	stream *chargedStream // nil in a unary call
 
 	mu                 sync.Mutex
 	charged            int64
@@ -191,7 +192,8 @@ func (t *callUsage) close() {
 // keepTab is a grpc.StreamServerInterceptor.
 func keepTab(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if t, ok := stream.Context().Value(callUsageKey{}).(*callUsage); ok {
-		stream = &chargedStream{ServerStream: stream, usage: t}
+		t.stream = &chargedStream{ServerStream: stream, usage: t}
+		stream = t.stream
 	}
 	return handler(server, stream)
 }
@@ -206,11 +208,23 @@ type chargedStream struct {
 }
 
 func (s *chargedStream) RecvMsg(m any) error {
-	s.usage.refund(s.length, s.growth)
-	s.into, s.length, s.growth = m, 0, 0
+	s.settle()
+	s.into = m
 	err := s.ServerStream.RecvMsg(s)
 	s.into = nil
 	return err
+}
+
+func (s *chargedStream) settle() {
+	s.usage.refund(s.length, s.growth)
+	s.length, s.growth = 0, 0
+}
+
+// DealtWith ends the charge for a stream's last message. It is for a reader who may not ask for the next for long.
+func DealtWith(call context.Context) {
+	if t, ok := call.Value(callUsageKey{}).(*callUsage); ok && t.stream != nil {
+		t.stream.settle()
+	}
 }
 
 // admit charges for what a message will grow to as it is decoded.

@@ -23,7 +23,7 @@ type Pulse struct {
 	flowed, keptWaiting atomic.Pointer[time.Time]
 	crowded             [Writable + 1]atomic.Pointer[time.Time]
 	accepted, jammed    atomic.Bool
-	greeted             atomic.Bool
+	greeted, nearby     atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -53,6 +53,15 @@ func (p *Pulse) Greeted() bool { return p.greeted.Load() }
 // Jammed reports whether the latest connection was dropped or closed before its handshake had ended. So it is when
 // a queue or a table on the way is full, but also when the peer's machine is off.
 func (p *Pulse) Jammed() bool { return p.jammed.Load() }
+
+// IsNearby reports whether the latest connection was straight to the peer, over a local network.
+func (p *Pulse) IsNearby() bool { return p.nearby.Load() }
+
+func (p *Pulse) noteDistance(nearby bool) {
+	if p != nil {
+		p.nearby.Store(nearby)
+	}
+}
 
 // OnFlow is Flowed for a server. It has flowed called as bytes arrive on the connection of the call that ctx
 // is from, until stop, or until a later call on that connection asks. The connection is not read meanwhile.

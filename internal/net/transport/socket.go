@@ -38,7 +38,8 @@ type socket struct {
 	meter  *meter        // nil unless its bytes are counted
 	pulse  *Pulse        // may be nil
 	gauge  *gauge        // nil unless it is TCP; guarded by sending
-	leave  func()        // ends a handshake's turn; nil unless it has one
+	nearby bool
+	leave  func() // ends a handshake's turn; nil unless it has one
 
 	onFlow atomic.Pointer[func()] // see OnFlow
 
@@ -49,8 +50,9 @@ type socket struct {
 
 func newSocket(c net.Conn) *socket {
 	var g *gauge
+	var near bool
 	if tcp, ok := c.(*net.TCPConn); ok {
-		SuitDistance(tcp)
+		near = SuitDistance(tcp)
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Without the option, latency under load is worse and nothing else.
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
@@ -58,7 +60,7 @@ func newSocket(c net.Conn) *socket {
 		}
 		c = nonblock.Wrap(tcp)
 	}
-	return &socket{Conn: c, reader: c, gauge: g}
+	return &socket{Conn: c, reader: c, gauge: g, nearby: near}
 }
 
 // endTurn comes before anything that might wait for the peer.

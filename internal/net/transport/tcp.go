@@ -21,11 +21,11 @@ const nearby = time.Millisecond
 // wideBuffer is enough for a stream's largest window. It is a limit, and takes no memory until it is used.
 const wideBuffer = 32 << 20
 
-// SuitDistance fits a new connection to its round trip.
-func SuitDistance(c *net.TCPConn) {
+// SuitDistance fits a new connection to its round trip, and reports whether that is a local network's.
+func SuitDistance(c *net.TCPConn) (near bool) {
 	raw, err := c.SyscallConn()
 	if err != nil {
-		return
+		return false
 	}
 	_ = raw.Control(func(fd uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -36,10 +36,11 @@ func SuitDistance(c *net.TCPConn) {
 		if want := algorithmFor(has, far); want != has {
 			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, want)
 		}
-		if far {
+		if near = !far; far {
 			sendBuffer.widen(fd)
 		}
 	})
+	return near
 }
 
 func isFar(info *unix.TCPInfo) bool { return time.Duration(info.Min_rtt)*time.Microsecond >= nearby }

@@ -6,6 +6,8 @@ const (
 	MaxName = 255
 	// MaxBlob is the size of the largest blob.
 	MaxBlob = 1 << 30
+	// MaxLanes is over how many connections an upload may spread its parts.
+	MaxLanes = 8
 	// ChecksumBlock is how many bytes of a copy a store verifies as one, and so how much
 	// of it one damaged byte makes unreadable.
 	ChecksumBlock = 64 << 10

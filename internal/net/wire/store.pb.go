@@ -494,6 +494,7 @@ type UploadHeader struct {
 	User          uint32         `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
 	TellPrimary   bool           `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"`                       // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
 	HeldBack      HeldBack_Cause `protobuf:"varint,80,opt,name=held_back,json=heldBack,proto3,enum=twinfs.v1.HeldBack_Cause" json:"held_back,omitempty"` // what has lately limited the client's streams, which only a sender can tell
+	Ticket        uint64         `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                  // random, and new for each attempt, if parts may come on lanes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +585,13 @@ func (x *UploadHeader) GetHeldBack() HeldBack_Cause {
 	return HeldBack_NONE
 }
 
+func (x *UploadHeader) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 // PutBlob is a whole small upload.
 type PutBlob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -646,6 +654,8 @@ type UploadPart struct {
 	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Size          uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Lane          uint32                 `protobuf:"varint,80,opt,name=lane,proto3" json:"lane,omitempty"` // from 1. In an Upload it stands alone, in place of the next part on that lane
+	Ticket        uint64                 `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +721,20 @@ func (x *UploadPart) GetSize() uint64 {
 func (x *UploadPart) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *UploadPart) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *UploadPart) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
 	}
 	return 0
 }
@@ -1495,7 +1519,7 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xa3\x02\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xbb\x02\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1504,19 +1528,22 @@ const file_store_proto_rawDesc = "" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
 	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x126\n" +
-	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBackB\n" +
+	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBack\x12\x16\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticketB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12&\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\x95\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xc1\x01\n" +
 	"\n" +
 	"UploadPart\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x82\x01\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x12\n" +
+	"\x04lane\x18P \x01(\rR\x04lane\x12\x16\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticket\"\x82\x01\n" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
@@ -1577,11 +1604,12 @@ const file_store_proto_rawDesc = "" +
 	"lastSerial\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x122\n" +
 	"\tmilestone\x18\b \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12(\n" +
-	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\xe0\x02\n" +
+	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\x99\x03\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
 	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +
-	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x010\x01\x12/\n" +
+	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x010\x01\x127\n" +
+	"\x04Lane\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x01\x12/\n" +
 	"\x04Read\x12\x13.twinfs.v1.ReadCopy\x1a\x10.twinfs.v1.Chunk0\x01\x123\n" +
 	"\x05TopUp\x12\x17.twinfs.v1.TopUpRequest\x1a\x11.twinfs.v1.Placed\x12@\n" +
 	"\aCommand\x12\x17.twinfs.v1.StoreCommand\x1a\x1c.twinfs.v1.StoreCommandReplyB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
@@ -1679,17 +1707,19 @@ var file_store_proto_depIdxs = []int32{
 	0,  // 42: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
 	4,  // 43: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
 	10, // 44: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 45: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 46: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 47: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 48: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 49: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 50: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 51: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 52: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	20, // 53: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	48, // [48:54] is the sub-list for method output_type
-	42, // [42:48] is the sub-list for method input_type
+	10, // 45: twinfs.v1.Store.Lane:input_type -> twinfs.v1.UploadPart
+	12, // 46: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 47: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 48: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 49: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 50: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 51: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	11, // 52: twinfs.v1.Store.Lane:output_type -> twinfs.v1.UploadReply
+	3,  // 53: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 54: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	20, // 55: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	49, // [49:56] is the sub-list for method output_type
+	42, // [42:49] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name

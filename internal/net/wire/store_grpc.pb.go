@@ -22,6 +22,7 @@ const (
 	Store_Ping_FullMethodName    = "/twinfs.v1.Store/Ping"
 	Store_Calls_FullMethodName   = "/twinfs.v1.Store/Calls"
 	Store_Upload_FullMethodName  = "/twinfs.v1.Store/Upload"
+	Store_Lane_FullMethodName    = "/twinfs.v1.Store/Lane"
 	Store_Read_FullMethodName    = "/twinfs.v1.Store/Read"
 	Store_TopUp_FullMethodName   = "/twinfs.v1.Store/TopUp"
 	Store_Command_FullMethodName = "/twinfs.v1.Store/Command"
@@ -42,6 +43,9 @@ type StoreClient interface {
 	// Upload takes one large blob, and forwards it as it arrives. The first reply
 	// comes when it is this upload's turn. OverLimit means "ask again".
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPart, UploadReply], error)
+	// Lane carries some of an upload's parts on another connection. Its first message has only the
+	// lane's number and the upload's ticket. It ends, with an empty reply, when the upload does. It is of protocol 8.
+	Lane(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error)
 	// Read streams a range of a copy.
 	Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// TopUp makes one more copy of an upload, from a store that has it. A failure
@@ -95,9 +99,22 @@ func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_UploadClient = grpc.BidiStreamingClient[UploadPart, UploadReply]
 
+func (c *storeClient) Lane(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Lane_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[UploadPart, UploadReply]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_LaneClient = grpc.ClientStreamingClient[UploadPart, UploadReply]
+
 func (c *storeClient) Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Read_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Read_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +166,9 @@ type StoreServer interface {
 	// Upload takes one large blob, and forwards it as it arrives. The first reply
 	// comes when it is this upload's turn. OverLimit means "ask again".
 	Upload(grpc.BidiStreamingServer[UploadPart, UploadReply]) error
+	// Lane carries some of an upload's parts on another connection. Its first message has only the
+	// lane's number and the upload's ticket. It ends, with an empty reply, when the upload does. It is of protocol 8.
+	Lane(grpc.ClientStreamingServer[UploadPart, UploadReply]) error
 	// Read streams a range of a copy.
 	Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error
 	// TopUp makes one more copy of an upload, from a store that has it. A failure
@@ -173,6 +193,9 @@ func (UnimplementedStoreServer) Calls(grpc.BidiStreamingServer[StoreRequests, St
 }
 func (UnimplementedStoreServer) Upload(grpc.BidiStreamingServer[UploadPart, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
+}
+func (UnimplementedStoreServer) Lane(grpc.ClientStreamingServer[UploadPart, UploadReply]) error {
+	return status.Error(codes.Unimplemented, "method Lane not implemented")
 }
 func (UnimplementedStoreServer) Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
@@ -234,6 +257,13 @@ func _Store_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_UploadServer = grpc.BidiStreamingServer[UploadPart, UploadReply]
+
+func _Store_Lane_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServer).Lane(&grpc.GenericServerStream[UploadPart, UploadReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_LaneServer = grpc.ClientStreamingServer[UploadPart, UploadReply]
 
 func _Store_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadCopy)
@@ -313,6 +343,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Upload",
 			Handler:       _Store_Upload_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Lane",
+			Handler:       _Store_Lane_Handler,
 			ClientStreams: true,
 		},
 		{

@@ -201,6 +201,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.User = m.User
 	r.TellPrimary = m.TellPrimary
 	r.HeldBack = m.HeldBack
+	r.Ticket = m.Ticket
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
 		r.Forward = &tmpVal
@@ -243,6 +244,8 @@ func (m *UploadPart) CloneVT() *UploadPart {
 	r.Last = m.Last
 	r.Size = m.Size
 	r.Checksum = m.Checksum
+	r.Lane = m.Lane
+	r.Ticket = m.Ticket
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -765,6 +768,9 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 	if this.HeldBack != that.HeldBack {
 		return false
 	}
+	if this.Ticket != that.Ticket {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -816,6 +822,12 @@ func (this *UploadPart) EqualVT(that *UploadPart) bool {
 		return false
 	}
 	if this.Checksum != that.Checksum {
+		return false
+	}
+	if this.Lane != that.Lane {
+		return false
+	}
+	if this.Ticket != that.Ticket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1708,6 +1720,14 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ticket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.HeldBack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
 		i--
@@ -1855,6 +1875,21 @@ func (m *UploadPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ticket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x89
+	}
+	if m.Lane != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lane))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -2833,6 +2868,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 	if m.HeldBack != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
 	}
+	if m.Ticket != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2877,6 +2915,12 @@ func (m *UploadPart) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 5
+	}
+	if m.Lane != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lane))
+	}
+	if m.Ticket != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4391,6 +4435,16 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4684,6 +4738,35 @@ func (m *UploadPart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
+			}
+			m.Lane = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lane |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

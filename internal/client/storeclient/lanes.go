@@ -1,0 +1,109 @@
+package storeclient
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/twinfs/twinfs/internal/base/sizes"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// One connection is decrypted by one processor, has one window, and slows down as a whole for each lost packet.
+// So large transfers to and from a store spread over several, its lanes. See journal/478-lanes.md.
+const (
+	// nearLanes is enough for a store on the local network. A distant one gets wire.MaxLanes.
+	nearLanes = 3
+	// Each sizes.FirstWindow that moves within quickSpell earns another lane. On a narrower path more would only queue.
+	quickSpell = time.Second
+	// lanesLast is how long they are used after the last such spell.
+	lanesLast = time.Minute
+	// lanesRest is how long they are not used after one has failed an upload.
+	lanesRest = 10 * time.Second
+	// maxLaneStreams bounds the streams that all uploads to a store have on its lanes. Further uploads keep to one lane each.
+	maxLaneStreams = 8 * wire.MaxLanes
+)
+
+// lanes are the connections for one store's large transfers. The first is always there to be used.
+// The others connect as they are earned, and nothing waits for one that is not ready.
+type lanes struct {
+	all     [wire.MaxLanes]lane
+	pulse   *transport.Pulse
+	streams atomic.Int32
+
+	mu         sync.Mutex
+	earned     int // beside the first
+	turn       int
+	moved      uint64 // since spellBegan
+	spellBegan time.Time
+	lastEarned time.Time
+	failed     time.Time
+}
+
+type lane struct {
+	conn *grpc.ClientConn
+	wire.StoreClient
+	load atomic.Int32 // reads, and uploads' own streams
+}
+
+// carried counts the bytes of a large transfer.
+func (l *lanes) carried(bytes int) {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.spellBegan) > quickSpell {
+		l.spellBegan, l.moved = now, 0
+	}
+	if l.moved += uint64(bytes); l.moved < sizes.FirstWindow {
+		return
+	}
+	most := wire.MaxLanes
+	if l.pulse.IsNearby() {
+		most = nearLanes
+	}
+	l.earned, l.spellBegan, l.moved, l.lastEarned = min(l.earned+1, most-1), now, 0, now
+	for i := range l.earned + 1 {
+		l.all[i].conn.Connect()
+	}
+}
+
+// rest follows the failure of a lane. Whatever ails it, the next attempt must not meet that again.
+func (l *lanes) rest() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failed = time.Now()
+}
+
+// width returns how many lanes are worth using just now.
+func (l *lanes) width() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.lastEarned) > lanesLast || time.Since(l.failed) < lanesRest {
+		return 1
+	}
+	return l.earned + 1
+}
+
+func (l *lanes) isReady(i int) bool { return i == 0 || l.all[i].conn.GetState() == connectivity.Ready }
+
+// take returns the lane with the least load, which it raises. Equals take turns, and so all stay warm.
+func (l *lanes) take() *lane {
+	width := l.width()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var best *lane
+	l.turn++
+	for n := range width {
+		if i := (l.turn + n) % width; l.isReady(i) && (best == nil || l.all[i].load.Load() < best.load.Load()) {
+			best = &l.all[i]
+		}
+	}
+	best.load.Add(1)
+	return best
+}
+
+func (l *lane) release() { l.load.Add(-1) }

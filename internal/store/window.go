@@ -49,10 +49,10 @@ type window struct {
 }
 
 // open returns the offset that the sender may reach, if it is worth telling. The
-// window starts small, so that uploads which pause early hold no large claim.
+// window starts at a part of its share, so that uploads which pause early hold no large claim.
 func (w *window) open() (allow uint64, raised bool) {
 	share := sizes.AllWindows / uint64(w.uploadCount.size(&w.round))
-	width := max(min(share, sizes.FirstWindow+w.taken, sizes.MaxWindow), uint64(sizes.Part))
+	width := max(min(share, max(share/8, sizes.FirstWindow)+w.taken, sizes.MaxWindow), uint64(sizes.Part))
 	if w.taken+width < w.allowed+width/8 {
 		return 0, false
 	}

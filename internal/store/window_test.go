@@ -37,3 +37,21 @@ func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneUploadStartsWideAndACrowdClaimsLittleMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c uploadCount
+		var claimed uint64
+		const crowd = 64
+		for i := range crowd {
+			w := window{uploadCount: &c}
+			allow, _ := w.open()
+			if claimed += allow; i == 0 && allow < sizes.MaxWindow/2 {
+				t.Errorf("a lone upload starts with %d bytes", allow)
+			}
+		}
+		if claimed > crowd*sizes.FirstWindow+sizes.AllWindows/4 {
+			t.Errorf("uploads that begin together may send %d bytes", claimed)
+		}
+	})
+}

@@ -24,6 +24,7 @@ const (
 type digester struct {
 	unhashed chan struct{} // has an item for each of the store's parts that waits
 	hash     hash.Hash
+	off      bool // the digest will come from elsewhere
 	size     int64
 	pending  []chan struct{} // oldest first; each is closed once its part has been hashed
 }
@@ -35,6 +36,7 @@ func newDigester(unhashed chan struct{}) *digester {
 // add hashes p, and calls meanwhile. It does not keep p.
 func (d *digester) add(p []byte, meanwhile func()) {
 	switch d.size += int64(len(p)); {
+	case d.off:
 	case d.size > sizes.Middling: // a shorter save would only wait longer at its end
 		d.addBehind(p)
 	case len(p) >= hashAsideFrom:

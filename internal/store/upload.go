@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"io"
 	"sync/atomic"
 
@@ -73,6 +74,8 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 		return nil, wire.Errorf(wire.Invalid, "an upload must start with its header")
 	case h.Forward != nil && isServer(peer):
 		return nil, errForwardedTwice
+	case h.DigestFollows && peer.Role != auth.RoleStore:
+		return nil, wire.Errorf(wire.Unauthorized, "only a store may vouch for a digest")
 	}
 	if err := s.mayWrite(ctx, peer, h.Grant, h.Ino, h.Blob); err != nil {
 		return nil, err
@@ -144,12 +147,12 @@ func (r *relay) send(part *wire.UploadPart) {
 	}
 }
 
-func (r *relay) outcome() *wire.Placed {
+func (r *relay) outcome(digest []byte) *wire.Placed {
 	switch {
 	case r.err != nil:
 		return placed(nil, r.err)
 	case r.stream != nil:
-		p := placed(r.stream.Receipt())
+		p := placed(r.stream.Receipt(digest))
 		p.PermitWait = int64(r.clock.Get(stages.Permit))
 		return p
 	}
@@ -166,7 +169,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
-	receipt, err := s.keepParts(ctx, blobOf(h.Ino, h.Blob), func() (*wire.UploadPart, error) {
+	receipt, err := s.keepParts(ctx, h, func() (*wire.UploadPart, error) {
 		part, err := next()
 		if err == nil && !part.Last {
 			err = grown.add(ctx, len(part.Data))
@@ -186,25 +189,38 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	if h.TellPrimary && s.TellPrimary != nil {
 		s.TellPrimary(receipt)
 	}
-	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
+	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome(receipt.Digest)}, nil
 }
 
 // keepParts makes a copy of an upload's parts.
-func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
+//
+// A second hop may take the first's digest. That store passed on the very bytes that it hashed, and the
+// checksum of the whole catches an accident on the way. See journal/479-fewer-passes-over-a-byte.md.
+func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
+	blob := blobOf(h.Ino, h.Blob)
 	s.attempts.begin(blob)
 	defer s.attempts.end(blob)
 	w := s.create(blob)
 	defer w.Close()
+	w.digest.off = h.DigestFollows
 	var part *wire.UploadPart
-	digestRest := func() (_ []byte, err error) {
-		w.Close() // others can use its room meanwhile
+	digest := func() (_ []byte, err error) {
 		for !part.Last {
 			if part, err = next(); err != nil {
 				return nil, err
 			}
 			w.digest.add(part.Data, func() {})
 		}
+		if h.DigestFollows {
+			return digestIn(next())
+		}
 		return w.digest.sum(), nil
+	}
+	reconsider := func(refusal error) (*wire.Receipt, error) {
+		return s.reconsider(ctx, blob, refusal, func() ([]byte, error) {
+			w.Close() // others can use its room meanwhile
+			return digest()
+		})
 	}
 	for !part.GetLast() {
 		var err error
@@ -212,17 +228,29 @@ func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wi
 			return nil, err
 		}
 		if _, err := w.Write(part.Data); err != nil {
-			return s.reconsider(ctx, blob, err, digestRest)
+			return reconsider(err)
 		}
 	}
 	if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
 		return nil, errChecksum
 	}
-	receipt, err := s.commit(w)
+	c, err := w.Commit()
 	if err != nil {
-		return s.reconsider(ctx, blob, err, digestRest)
+		_, err = s.receipt(c, err) // which counts it
+		return reconsider(err)
 	}
-	return receipt, nil
+	sum, err := digest()
+	if err != nil {
+		return nil, err
+	}
+	return s.receiptWith(sum, c, nil)
+}
+
+func digestIn(part *wire.UploadPart, err error) ([]byte, error) {
+	if err == nil && len(part.Digest) != sha256.Size {
+		err = wire.Errorf(wire.Invalid, "the upload's digest did not follow it")
+	}
+	return part.GetDigest(), err
 }
 
 // TopUp implements wire.StoreServer.

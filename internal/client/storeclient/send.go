@@ -133,6 +133,7 @@ type Stream struct {
 
 	sent, allowed uint64
 	answered      bool
+	digestFollows bool
 }
 
 func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
@@ -209,8 +210,13 @@ func (s *Stream) finish() (*wire.UploadReply, error) {
 	}
 }
 
-// Receipt waits for the store's answer to the last part.
-func (s *Stream) Receipt() (*wire.Receipt, error) {
+// Receipt waits for the store's answer to the last part. digest is that of all the parts.
+func (s *Stream) Receipt(digest []byte) (*wire.Receipt, error) {
+	if s.digestFollows {
+		if err := s.send(&wire.UploadPart{Digest: digest}); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := s.finish()
 	return reply.GetReceipt(), err
 }
@@ -233,8 +239,11 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 	if err != nil {
 		return nil, err
 	}
-	s, err := c.openStream(ctx, to, forwardedHeader(header))
+	header = forwardedHeader(header)
+	header.DigestFollows = c.opts.Dialer.Retired()
+	s, err := c.openStream(ctx, to, header)
 	if err == nil {
+		s.digestFollows = header.DigestFollows
 		s.allowed = sizes.FirstWindow // waiting to be told would cost a round trip of the link
 	}
 	return s, err

@@ -491,10 +491,12 @@ type UploadHeader struct {
 	Growing bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
 	// Whose share of the link it counts against. This is believed only of a peer that
 	// acts for many users, with a session's grant, which names none of them.
-	User          uint32         `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
-	TellPrimary   bool           `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"`                       // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
-	HeldBack      HeldBack_Cause `protobuf:"varint,80,opt,name=held_back,json=heldBack,proto3,enum=twinfs.v1.HeldBack_Cause" json:"held_back,omitempty"` // what has lately limited the client's streams, which only a sender can tell
-	Ticket        uint64         `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                  // random, and new for each attempt, if parts may come on lanes
+	User        uint32         `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
+	TellPrimary bool           `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"`                       // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
+	HeldBack    HeldBack_Cause `protobuf:"varint,80,opt,name=held_back,json=heldBack,proto3,enum=twinfs.v1.HeldBack_Cause" json:"held_back,omitempty"` // what has lately limited the client's streams, which only a sender can tell
+	Ticket      uint64         `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                  // random, and new for each attempt, if parts may come on lanes
+	// From a store, in protocol 8: one more part follows the last, with the digest that this store need not then make.
+	DigestFollows bool `protobuf:"varint,82,opt,name=digest_follows,json=digestFollows,proto3" json:"digest_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +594,13 @@ func (x *UploadHeader) GetTicket() uint64 {
 	return 0
 }
 
+func (x *UploadHeader) GetDigestFollows() bool {
+	if x != nil {
+		return x.DigestFollows
+	}
+	return false
+}
+
 // PutBlob is a whole small upload.
 type PutBlob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -656,6 +665,7 @@ type UploadPart struct {
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Lane          uint32                 `protobuf:"varint,80,opt,name=lane,proto3" json:"lane,omitempty"` // from 1. In an Upload it stands alone, in place of the next part on that lane
 	Ticket        uint64                 `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,82,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +747,13 @@ func (x *UploadPart) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *UploadPart) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // UploadReply has allow, except the last, which has the outcome.
@@ -1519,7 +1536,7 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xbb\x02\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xe2\x02\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1529,12 +1546,13 @@ const file_store_proto_rawDesc = "" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
 	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x126\n" +
 	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBack\x12\x16\n" +
-	"\x06ticket\x18Q \x01(\x06R\x06ticketB\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12%\n" +
+	"\x0edigest_follows\x18R \x01(\bR\rdigestFollowsB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12&\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xc1\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xd9\x01\n" +
 	"\n" +
 	"UploadPart\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12\x12\n" +
@@ -1543,7 +1561,8 @@ const file_store_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x12\n" +
 	"\x04lane\x18P \x01(\rR\x04lane\x12\x16\n" +
-	"\x06ticket\x18Q \x01(\x06R\x06ticket\"\x82\x01\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06digest\x18R \x01(\fR\x06digest\"\x82\x01\n" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +

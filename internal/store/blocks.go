@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	netrelay "github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -59,9 +60,11 @@ func (s blockServer) Fetch(req *wire.BlockRequest, stream wire.Blocks_FetchServe
 		if err != nil {
 			return err
 		}
-		paced := &wire.ReadCopy{Grant: req.Grant, Length: req.Length, Far: req.Far}
-		return s.sendPaced(ctx, peer, paced, block, func(chunk *wire.Chunk) error {
-			return timer.during(func() error { return stream.Send(chunk) })
+		paced := &wire.ReadCopy{Grant: req.Grant, Length: uint64(len(block)), Far: req.Far}
+		return s.inPieces(ctx, peer, paced, func(offset int64, n int) error {
+			data := block[offset:][:n]
+			chunk := storeclient.LentChunk(transport.BufferOf(data), wire.Checksum(0, data))
+			return timer.during(func() error { return stream.SendMsg(chunk) })
 		})
 	})
 }

@@ -171,8 +171,9 @@ func (c *calls) answer(ctx context.Context, req *wire.StoreRequest) *wire.StoreR
 	reply := &wire.StoreReply{Id: req.Id}
 	var err error
 	if req.Read != nil {
-		err = c.read(ctx, c.peer, req.Read, make([]byte, req.Read.Length), func(chunk *wire.Chunk) error {
-			reply.Chunk = chunk
+		room := func(n int) transport.Buffer { return transport.BufferOf(make([]byte, n)) } // the reply keeps it
+		err = c.read(ctx, c.peer, req.Read, room, func(data transport.Buffer, checksum uint32) error {
+			reply.Chunk = &wire.Chunk{Data: data.ReadOnlyData(), Checksum: checksum}
 			return nil
 		})
 	} else {

@@ -115,8 +115,9 @@ func (s *server) digest(ctx context.Context, name disk.Name) ([]byte, error) {
 		return nil, err
 	}
 	defer r.Close()
-	buffer, digest := parts.Get().(*[storeclient.PartSize]byte), sha256.New()
-	defer parts.Put(buffer)
+	room := transport.NewBuffer(storeclient.PartSize)
+	buffer, digest := room.ReadOnlyData(), sha256.New()
+	defer room.Free()
 	for offset := int64(0); offset < r.Size; offset += int64(len(buffer)) {
 		data := buffer[:min(int64(len(buffer)), r.Size-offset)]
 		if err := cmp.Or(ctx.Err(), r.Fill(data, offset)); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 const (
@@ -34,11 +35,18 @@ func newDigester(unhashed chan struct{}) *digester {
 }
 
 // add hashes p, and calls meanwhile. It does not keep p.
-func (d *digester) add(p []byte, meanwhile func()) {
+func (d *digester) add(p []byte, meanwhile func()) { d.addFrom(p, nil, meanwhile) }
+
+// addCounted is add, for bytes that need not be copied to wait.
+func (d *digester) addCounted(bytes transport.Buffer, meanwhile func()) {
+	d.addFrom(bytes.ReadOnlyData(), bytes, meanwhile)
+}
+
+func (d *digester) addFrom(p []byte, counted transport.Buffer, meanwhile func()) {
 	switch d.size += int64(len(p)); {
 	case d.off:
 	case d.size > sizes.Middling: // a shorter save would only wait longer at its end
-		d.addBehind(p)
+		d.addBehind(p, counted)
 	case len(p) >= hashAsideFrom:
 		var hashing sync.WaitGroup
 		defer hashing.Wait()
@@ -49,17 +57,20 @@ func (d *digester) add(p []byte, meanwhile func()) {
 	meanwhile()
 }
 
-func (d *digester) addBehind(p []byte) {
+func (d *digester) addBehind(p []byte, counted transport.Buffer) {
+	if len(p) > storeclient.PartSize { // a piece would keep all of it
+		counted = nil
+	}
 	for part := range slices.Chunk(p, storeclient.PartSize) {
-		if !d.enqueue(part) {
+		if !d.enqueue(part, counted) {
 			d.catchUp(0)
 			d.hash.Write(part)
 		}
 	}
 }
 
-// enqueue reports false if too many of the store's parts are waiting.
-func (d *digester) enqueue(part []byte) bool {
+// enqueue reports false if too many of the store's parts are waiting. It copies the part, unless counted has just those bytes.
+func (d *digester) enqueue(part []byte, counted transport.Buffer) bool {
 	d.catchUp(hashLag - 1)
 	select {
 	case d.unhashed <- struct{}{}:
@@ -70,15 +81,20 @@ func (d *digester) enqueue(part []byte) bool {
 	if len(d.pending) > 0 {
 		before = d.pending[len(d.pending)-1]
 	}
-	buffer, done := parts.Get().(*[storeclient.PartSize]byte), make(chan struct{})
-	n := copy(buffer[:], part)
+	if counted == nil {
+		counted = transport.NewBuffer(len(part))
+		copy(counted.ReadOnlyData(), part)
+	} else {
+		counted.Ref()
+	}
+	done := make(chan struct{})
 	d.pending = append(d.pending, done)
 	go func() {
 		if before != nil {
 			<-before
 		}
-		d.hash.Write(buffer[:n])
-		parts.Put(buffer)
+		d.hash.Write(counted.ReadOnlyData())
+		counted.Free()
 		<-d.unhashed
 		close(done)
 	}()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -125,7 +126,7 @@ type partReader struct {
 }
 
 // next returns a part, whose bytes last until the next call or release.
-func (r *partReader) next() (*wire.UploadPart, error) {
+func (r *partReader) next() (*storeclient.ReceivedPart, error) {
 	r.release() // the wait may be long
 	err := r.timer.during(func() error {
 		if err := r.own.RecvMsg(&r.last); err != nil || r.last.Lane == 0 {
@@ -136,7 +137,7 @@ func (r *partReader) next() (*wire.UploadPart, error) {
 	if errors.Is(err, io.EOF) {
 		err = wire.Errorf(wire.Invalid, "the upload ended before its last part")
 	}
-	return &r.last.UploadPart, err
+	return &r.last.ReceivedPart, err
 }
 
 func (r *partReader) takeFromLane(i uint32) error {

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"sync"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
@@ -14,8 +14,6 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-var parts = sync.Pool{New: func() any { return new([storeclient.PartSize]byte) }}
-
 // Read implements wire.StoreServer.
 func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 	ctx := stream.Context()
@@ -26,16 +24,14 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 			return err
 		}
 		defer turns.Release(who, 1)
-		buffer := parts.Get().(*[storeclient.PartSize]byte)
-		defer parts.Put(buffer)
-		return s.read(ctx, peer, req, buffer[:max(sizes.Part, wire.ChecksumBlock)], func(chunk *wire.Chunk) error {
-			return timer.during(func() error { return stream.Send(chunk) })
+		return s.read(ctx, peer, req, transport.NewBuffer, func(data transport.Buffer, checksum uint32) error {
+			return timer.during(func() error { return stream.SendMsg(storeclient.LentChunk(data, checksum)) })
 		})
 	})
 }
 
-// read sends a range of a copy, a buffer at a time.
-func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, buffer []byte, send func(*wire.Chunk) error) (err error) {
+// read sends a range of a copy, a piece at a time.
+func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, room func(int) transport.Buffer, send func(transport.Buffer, uint32) error) (err error) {
 	defer func() { reads[monitor.OutcomeOf(wire.FailureOf(err))].Inc() }()
 	if err := s.mayRead(ctx, peer, req); err != nil {
 		return err
@@ -51,37 +47,44 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 	if size := uint64(r.Size); req.Offset > size || req.Length > size-req.Offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", req.Length, req.Offset, size)
 	}
-	for offset, end := int64(req.Offset), int64(req.Offset+req.Length); offset < end; {
-		data := buffer[:min(int64(len(buffer)), end-offset)]
-		if err := r.Fill(data, offset); err != nil {
+	return s.inPieces(ctx, peer, req, func(offset int64, n int) error {
+		data := room(n)
+		defer data.Free()
+		checksum, err := r.FillSummed(data.ReadOnlyData(), offset)
+		if err != nil {
 			return err
 		}
-		if err := s.sendPaced(ctx, peer, req, data, send); err != nil {
-			return err
-		}
-		offset += int64(len(data))
-	}
-	return nil
+		return send(data, checksum)
+	})
 }
 
-// sendPaced sends some of a read's bytes, as the link allows if they must cross it.
-func (s *server) sendPaced(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, data []byte, send func(*wire.Chunk) error) error {
-	for len(data) > 0 {
-		n := len(data)
+// inPieces has a read's range sent, as the link allows if it must cross that. A small range is one piece.
+func (s *server) inPieces(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, send func(offset int64, n int) error) error {
+	for offset, end := int64(req.Offset), int64(req.Offset+req.Length); offset < end; {
+		n := s.pieceOf(req, end-offset)
 		if req.Far {
-			if piece := s.Pacer.Piece(); req.Length > storeclient.SmallBlob && n >= piece+piece/2 {
-				n = piece
-			}
 			if err := s.Pacer.Wait(ctx, flowOf(peer, req), n); err != nil {
 				return err
 			}
 		}
-		if err := send(&wire.Chunk{Data: data[:n], Checksum: wire.Checksum(0, data[:n])}); err != nil {
+		if err := send(offset, n); err != nil {
 			return err
 		}
-		data = data[n:]
+		offset += int64(n)
 	}
 	return nil
+}
+
+// pieceOf returns how many of the bytes that are left to read should be sent next.
+func (s *server) pieceOf(req *wire.ReadCopy, left int64) int {
+	if req.Length <= storeclient.SmallBlob {
+		return int(left)
+	}
+	n := int(min(left, max(sizes.Part, wire.ChecksumBlock)))
+	if piece := s.Pacer.Piece(); req.Far && n >= piece+piece/2 {
+		n = cmp.Or(piece/wire.ChecksumBlock*wire.ChecksumBlock, piece) // a block that is cut is read twice
+	}
+	return n
 }
 
 func flowOf(peer auth.Identity, req *wire.ReadCopy) pace.Flow {

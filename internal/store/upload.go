@@ -16,10 +16,10 @@ import (
 )
 
 // A boundedPart keeps to maxEnvelope.
-type boundedPart struct{ storeclient.ReusedPart }
+type boundedPart struct{ storeclient.ReceivedPart }
 
 func (p *boundedPart) UnmarshalVT(data []byte) error {
-	err := p.ReusedPart.UnmarshalVT(data)
+	err := p.ReceivedPart.UnmarshalVT(data)
 	if err == nil && len(data) > maxEnvelope+len(p.Data) {
 		return errPadded
 	}
@@ -49,7 +49,7 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
 		w := window{uploadCount: &s.uploadCount}
-		reply, err := s.receive(ctx, header, func() (*wire.UploadPart, error) {
+		reply, err := s.receive(ctx, header, func() (*storeclient.ReceivedPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
 					return nil, err
@@ -123,6 +123,11 @@ func (w digestWriter) Write(p []byte) (n int, err error) {
 	return n, err
 }
 
+func (w digestWriter) writeCounted(bytes transport.Buffer) (err error) {
+	w.digest.addCounted(bytes, func() { _, err = w.Writer.Write(bytes.ReadOnlyData()) })
+	return err
+}
+
 func (w digestWriter) Close() {
 	w.Writer.Close()
 	w.digest.catchUp(0)
@@ -141,7 +146,7 @@ type relay struct {
 	err    error
 }
 
-func (r *relay) send(part *wire.UploadPart) {
+func (r *relay) send(part storeclient.Part) {
 	if r.stream != nil && r.err == nil {
 		r.err = r.stream.Send(part)
 	}
@@ -159,7 +164,7 @@ func (r *relay) outcome(digest []byte) *wire.Placed {
 	return nil
 }
 
-func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
+func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*storeclient.ReceivedPart, error)) (*wire.UploadReply, error) {
 	var onward relay
 	if h.Forward != nil {
 		onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h)
@@ -169,7 +174,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
-	receipt, err := s.keepParts(ctx, h, func() (*wire.UploadPart, error) {
+	receipt, err := s.keepParts(ctx, h, func() (*storeclient.ReceivedPart, error) {
 		part, err := next()
 		if err == nil && !part.Last {
 			err = grown.add(ctx, len(part.Data))
@@ -179,8 +184,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		}
 		s.uploadCount.heldUp.Add(1)
 		defer s.uploadCount.heldUp.Add(-1)
-		// The next store would take any other field for this one's word.
-		onward.send(&wire.UploadPart{Data: part.Data, Last: part.Last, Size: part.Size, Checksum: part.Checksum})
+		onward.send(part.Part())
 		return part, nil
 	})
 	if err != nil {
@@ -196,20 +200,20 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 //
 // A second hop may take the first's digest. That store passed on the very bytes that it hashed, and the
 // checksum of the whole catches an accident on the way. See journal/479-fewer-passes-over-a-byte.md.
-func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
+func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func() (*storeclient.ReceivedPart, error)) (*wire.Receipt, error) {
 	blob := blobOf(h.Ino, h.Blob)
 	s.attempts.begin(blob)
 	defer s.attempts.end(blob)
 	w := s.create(blob)
 	defer w.Close()
 	w.digest.off = h.DigestFollows
-	var part *wire.UploadPart
+	part := new(storeclient.ReceivedPart)
 	digest := func() (_ []byte, err error) {
 		for !part.Last {
 			if part, err = next(); err != nil {
 				return nil, err
 			}
-			w.digest.add(part.Data, func() {})
+			w.digest.addCounted(part.Part().Bytes, func() {})
 		}
 		if h.DigestFollows {
 			return digestIn(next())
@@ -222,12 +226,12 @@ func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func(
 			return digest()
 		})
 	}
-	for !part.GetLast() {
+	for !part.Last {
 		var err error
 		if part, err = next(); err != nil {
 			return nil, err
 		}
-		if _, err := w.Write(part.Data); err != nil {
+		if err := w.writeCounted(part.Part().Bytes); err != nil {
 			return reconsider(err)
 		}
 	}
@@ -246,11 +250,14 @@ func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func(
 	return s.receiptWith(sum, c, nil)
 }
 
-func digestIn(part *wire.UploadPart, err error) ([]byte, error) {
-	if err == nil && len(part.Digest) != sha256.Size {
-		err = wire.Errorf(wire.Invalid, "the upload's digest did not follow it")
+func digestIn(part *storeclient.ReceivedPart, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
 	}
-	return part.GetDigest(), err
+	if len(part.Digest) != sha256.Size {
+		return nil, wire.Errorf(wire.Invalid, "the upload's digest did not follow it")
+	}
+	return part.Digest, nil
 }
 
 // TopUp implements wire.StoreServer.

@@ -24,27 +24,31 @@ func (c *Client) nextTurn() int64 {
 }
 
 // sendPaced sends a part across the link, a piece at a time.
-func (s *Stream) sendPaced(part *wire.UploadPart) error {
+func (s *Stream) sendPaced(part Part) error {
 	pacer := s.op.peer.client.opts.Pacer
-	for rest := part.Data; ; {
+	for at, end := 0, part.Bytes.Len(); at < end; {
 		n := pacer.Piece()
-		if len(rest) < n+n/2 {
-			n = len(rest)
+		if end-at < n+n/2 {
+			n = end - at
 		}
 		if err := s.awaitPermit(pacer, n); err != nil {
 			return err
 		}
-		if n == len(rest) {
-			if part.Last {
-				pacer.End(s.flow)
-			}
-			return s.send(&wire.UploadPart{Data: rest, Last: part.Last, Size: part.Size, Checksum: part.Checksum})
+		var piece Part
+		if at+n == end {
+			piece = part
 		}
-		if err := s.send(&wire.UploadPart{Data: rest[:n]}); err != nil {
+		if piece.Last {
+			pacer.End(s.flow)
+		}
+		piece.Bytes = part.Bytes.Slice(at, at+n)
+		err := s.send(piece)
+		if piece.Bytes.Free(); err != nil {
 			return err
 		}
-		rest = rest[n:]
+		at += n
 	}
+	return nil
 }
 
 // awaitPermit may wait for hours, so it keeps showing the far store that the upload
@@ -64,7 +68,7 @@ func (s *Stream) awaitPermit(pacer Pacer, bytes int) error {
 		} else if s.op.Err() != nil {
 			return ended(s.op)
 		}
-		if err := s.send(&wire.UploadPart{}); err != nil {
+		if err := s.say(&wire.UploadPart{}); err != nil {
 			return err
 		}
 	}

@@ -33,9 +33,9 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 	}
 	cached := c.relays.ReadAt(ctx, grant, ino, blob, p, offset)
 	p, offset = p[cached:], offset+int64(cached)
-	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c}
+	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c, into: p}
 	r.take = func(data []byte) error {
-		p = p[copy(p, data):]
+		r.into = r.into[copy(r.into, data):] // which costs nothing if they are there already
 		return nil
 	}
 	fresh := patience{limit: c.opts.Patience / readPatienceDivisor}
@@ -77,6 +77,7 @@ type reading struct {
 	Range
 	client   *Client
 	take     func([]byte) error
+	into     []byte       // the rest of ReadAt's buffer
 	taken    atomic.Int64 // bytes, for a hedge to watch
 	hopeful  bool         // a store that failed is still listed as up, or one is not listed yet
 	onlySlow bool         // one that failed in the last round is running, whatever the list says
@@ -248,9 +249,10 @@ func (r *reading) from(ctx context.Context, h holder) error {
 	lane := op.peer.lanes.take()
 	defer lane.release()
 	chunks, err := lane.Read(op, r.client.readRequest(h, r.Range))
-	var chunk reusedChunk
+	var chunk receivedChunk
 	defer chunk.release()
 	for err == nil {
+		chunk.into = r.into
 		if err = chunks.RecvMsg(&chunk); err == nil {
 			op.peer.heard.Store(true)
 			op.peer.lanes.carried(len(chunk.Data))

@@ -58,17 +58,17 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		if err := u.awaitPart(s.op, sent); err != nil {
 			return nil, err
 		}
-		buffer := parts.Get().(*[PartSize]byte)
-		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, sizes.Part)]}
-		if err = readSource(u.Source, part.Data, sent); err == nil {
-			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
-			last = u.final && sent == u.size
-			if last {
-				part.Last, part.Size, part.Checksum = true, uint64(sent), sum
-			}
-			err = s.Send(part)
+		bytes, err := nextBytes(u.Source, sent, min(u.size-sent, sizes.Part))
+		if err != nil {
+			return nil, err
 		}
-		parts.Put(buffer)
+		sent, sum = sent+int64(bytes.Len()), wire.Checksum(sum, bytes.ReadOnlyData())
+		part := Part{Bytes: bytes}
+		if last = u.final && sent == u.size; last {
+			part.Last, part.Size, part.Checksum = true, uint64(sent), sum
+		}
+		err = s.Send(part)
+		bytes.Free()
 		if err != nil {
 			return nil, err
 		}
@@ -151,7 +151,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 	if s.parts, err = s.lane.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
-		err = s.Send(&wire.UploadPart{Header: header})
+		err = s.say(&wire.UploadPart{Header: header})
 	}
 	if err != nil {
 		s.Close()
@@ -161,25 +161,30 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 }
 
 // Send passes on one part, and blocks while the store or the link is behind.
-func (s *Stream) Send(part *wire.UploadPart) error {
-	for len(part.Data) > 0 && s.sent >= s.allowed {
+func (s *Stream) Send(part Part) error {
+	for part.Bytes.Len() > 0 && s.sent >= s.allowed {
 		if _, err := s.receive(); err != nil {
 			return err
 		}
 	}
-	if s.op.peer.far && len(part.Data) > 0 {
+	if s.op.peer.far && part.Bytes.Len() > 0 {
 		return s.sendPaced(part)
 	}
 	return s.send(part)
 }
 
-func (s *Stream) send(part *wire.UploadPart) error {
-	s.sent += uint64(len(part.Data))
-	part, err := s.spread.send(part)
+func (s *Stream) send(part Part) error {
+	s.sent += uint64(part.Bytes.Len())
+	message, err := s.spread.send(part)
 	if err != nil {
 		return err
 	}
-	err = s.parts.Send(part)
+	return s.say(message)
+}
+
+// say sends a message on the upload's own stream.
+func (s *Stream) say(message any) error {
+	err := s.parts.SendMsg(message)
 	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
 		_, err = s.finish()
 		return cmp.Or(err, wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name))
@@ -213,7 +218,7 @@ func (s *Stream) finish() (*wire.UploadReply, error) {
 // Receipt waits for the store's answer to the last part. digest is that of all the parts.
 func (s *Stream) Receipt(digest []byte) (*wire.Receipt, error) {
 	if s.digestFollows {
-		if err := s.send(&wire.UploadPart{Digest: digest}); err != nil {
+		if err := s.say(&wire.UploadPart{Digest: digest}); err != nil {
 			return nil, err
 		}
 	}

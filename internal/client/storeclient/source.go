@@ -3,6 +3,8 @@ package storeclient
 import (
 	"context"
 	"io"
+
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 // A Source is a blob's bytes, which may still be growing. Bytes below a size that
@@ -21,4 +23,14 @@ func readSource(s Source, p []byte, offset int64) error {
 		return sourceError{err}
 	}
 	return nil
+}
+
+// nextBytes returns at least one byte from an offset, if there are any, and no more than most.
+func nextBytes(s Source, offset, most int64) (transport.Buffer, error) {
+	bytes := transport.NewBuffer(int(most))
+	if err := readSource(s, bytes.ReadOnlyData(), offset); err != nil {
+		bytes.Free()
+		return nil, err
+	}
+	return bytes, nil
 }

@@ -25,27 +25,23 @@ type spread struct {
 
 type laneStream struct {
 	number uint32
-	parts  chan *transport.Encoded
+	parts  chan *transport.Lent
 }
 
-// send returns what is to go on the upload's own stream: the part, or else word of the lane that has taken it. It does not keep the part.
-func (s *spread) send(part *wire.UploadPart) (*wire.UploadPart, error) {
+// send returns what is to go on the upload's own stream: the part, or else word of the lane that has taken it.
+func (s *spread) send(part Part) (any, error) {
 	lanes := &s.op.peer.lanes
-	if len(part.Data) == 0 {
-		return part, nil
+	if part.Bytes.Len() == 0 {
+		return part.lent(), nil
 	}
-	lanes.carried(len(part.Data))
+	lanes.carried(part.Bytes.Len())
 	width := lanes.width()
 	if s.ticket == 0 || width == 1 {
-		return part, nil
+		return part.lent(), nil
 	}
 	l := s.open(width)
 	if s.count == 0 {
-		return part, nil
-	}
-	encoded, err := transport.Encode(part)
-	if err != nil {
-		return nil, err
+		return part.lent(), nil
 	}
 	if l == nil {
 		select {
@@ -54,7 +50,7 @@ func (s *spread) send(part *wire.UploadPart) (*wire.UploadPart, error) {
 			return nil, ended(s.op)
 		}
 	}
-	l.parts <- encoded
+	l.parts <- part.lent()
 	return &wire.UploadPart{Lane: l.number}, nil
 }
 
@@ -73,7 +69,7 @@ func (s *spread) open(width int) *laneStream {
 			s.free = make(chan *laneStream, wire.MaxLanes)
 		}
 		s.opened[i], s.count = true, s.count+1
-		l := &laneStream{number: uint32(i + 1), parts: make(chan *transport.Encoded, 1)}
+		l := &laneStream{number: uint32(i + 1), parts: make(chan *transport.Lent, 1)}
 		s.running.Go(func() { s.run(l, lanes.all[i].StoreClient) })
 		return l
 	}

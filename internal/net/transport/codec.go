@@ -22,21 +22,12 @@ type fastMessage interface {
 
 func (codec) Name() string { return "proto" }
 
-// An Encoded is a message that can be sent once, by any goroutine, after its bytes have been reused.
-type Encoded struct{ data mem.BufferSlice }
-
-// Encode makes the copy that sending the message would have made.
-func Encode(message proto.Message) (*Encoded, error) {
-	data, err := codec{}.Marshal(message)
-	return &Encoded{data}, err
-}
-
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
-	case *Encoded:
+	case *Lent:
 		return m.data, nil
 	case fastMessage:
-		buffer := newBuffer(m.SizeVT())
+		buffer := NewBuffer(m.SizeVT())
 		if _, err := m.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {
 			buffer.Free()
 			return nil, err
@@ -49,21 +40,22 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	return nil, fmt.Errorf("%T is not a protobuf message", v)
 }
 
-func newBuffer(size int) mem.Buffer {
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		return make(mem.SliceBuffer, size)
-	}
-	return mem.NewBuffer(buffers.Get(size), &buffers)
-}
-
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	stream, charged := v.(*chargedStream)
+	if charged {
+		v, stream.length = stream.into, messageHeader+int64(data.Len())
+	}
+	if m, ok := v.(scattered); ok {
+		if done, err := scatter(data, m); done {
+			return err
+		}
+	}
 	buffer := data.MaterializeToBuffer(&buffers)
 	defer buffer.Free()
-	if stream, ok := v.(*chargedStream); ok {
+	if charged {
 		if err := stream.admit(buffer.ReadOnlyData()); err != nil {
 			return err
 		}
-		v = stream.into
 	}
 	switch m := v.(type) {
 	case fastMessage:

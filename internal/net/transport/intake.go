@@ -233,6 +233,6 @@ func (s *chargedStream) admit(data []byte) error {
 	if err == nil {
 		err = s.usage.charge(growth)
 	}
-	s.length, s.growth = messageHeader+int64(len(data)), growth
+	s.growth = growth
 	return err
 }

@@ -88,8 +88,14 @@ var blocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // Fill fills p with verified bytes from offset. The range must be in the copy.
 func (r *Reader) Fill(p []byte, offset int64) error {
+	_, err := r.FillSummed(p, offset)
+	return err
+}
+
+// FillSummed also returns the bytes' checksum. For whole blocks that comes from the stored ones, and so covers their time in memory.
+func (r *Reader) FillSummed(p []byte, offset int64) (sum uint32, _ error) {
 	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
-		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
+		return 0, wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
 	}
 	defer r.set.Waits.End(r.set.Waits.Begin())
 	for len(p) > 0 {
@@ -99,41 +105,43 @@ func (r *Reader) Fill(p []byte, offset int64) error {
 		}
 		var err error
 		if skip == 0 && n > 0 {
-			err = r.readBlocks(p[:n], offset)
+			sum, err = r.readBlocks(sum, p[:n], offset)
 		} else {
 			buffer := blocks.Get().(*[blockSize]byte)
 			block := buffer[:min(blockSize, r.Size-(offset-skip))]
-			if err = r.readBlocks(block, offset-skip); err == nil {
+			if _, err = r.readBlocks(0, block, offset-skip); err == nil {
 				n = copy(p, block[skip:])
+				sum = wire.Checksum(sum, block[skip:][:n])
 			}
 			blocks.Put(buffer)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 		p, offset = p[n:], offset+int64(n)
 	}
-	return nil
+	return sum, nil
 }
 
-// readBlocks reads and verifies whole blocks.
-func (r *Reader) readBlocks(p []byte, offset int64) error {
+// readBlocks reads and verifies whole blocks, and extends sum with them.
+func (r *Reader) readBlocks(sum uint32, p []byte, offset int64) (uint32, error) {
 	block := offset / blockSize
 	sums := make([]byte, storedSize(int64(len(p)))-int64(len(p)))
 	if err := r.readStored(p, offset); err != nil {
-		return err
+		return 0, err
 	}
 	if err := r.readStored(sums, r.Size+block*sumSize); err != nil {
-		return err
+		return 0, err
 	}
 	for ; len(p) > 0; block++ {
 		n := min(len(p), blockSize)
-		if wire.Checksum(0, p[:n])^blockSalt(r.Blob, block) != order.Uint32(sums) {
-			return r.rotten("a block fails its checksum")
+		stored := order.Uint32(sums) ^ blockSalt(r.Blob, block)
+		if wire.Checksum(0, p[:n]) != stored {
+			return 0, r.rotten("a block fails its checksum")
 		}
-		p, sums = p[n:], sums[sumSize:]
+		sum, p, sums = wire.JoinChecksums(sum, stored, n), p[n:], sums[sumSize:]
 	}
-	return nil
+	return sum, nil
 }
 
 // readStored reads without verifying.

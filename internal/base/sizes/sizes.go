@@ -19,8 +19,10 @@ var (
 	// AllWindows is what the streams that are moving to one store share.
 	AllWindows uint64 = 128 << 20
 
-	// InMemory is the longest that a write buffer grows before it moves to the spool.
+	// InMemory is the longest that a write buffer grows before it moves to the spool, once half of the memory is used.
 	InMemory int64 = 4 << 20
+	// MostInMemory is the longest otherwise.
+	MostInMemory int64 = 32 << 20
 	// LongSpool is the length from which a buffer's spool is freed in the background.
 	LongSpool int64 = 16 << 20
 	// Lead is how far a writer may be ahead of the stores.
@@ -35,6 +37,7 @@ var (
 func Shrink() {
 	Part, Middling = 32<<10, 384<<10
 	FirstWindow, MaxWindow, AllWindows = 64<<10, 512<<10, 1<<20
+	InMemory, MostInMemory = 128<<10, 416<<10
 	// No upload begins before a buffer is too long for one request, so Lead must stay above that.
-	InMemory, LongSpool, Lead, CrowdedSpool, Buffer = 128<<10, 448<<10, 512<<10, 2<<20, 1<<20
+	LongSpool, Lead, CrowdedSpool, Buffer = 448<<10, 512<<10, 2<<20, 1<<20
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -41,7 +42,7 @@ type Buffer struct {
 	charge charge
 
 	mu       sync.Mutex
-	memory   []byte
+	memory   memory
 	spool    *spool.Buffer
 	size     int64
 	checksum uint32 // of the bytes as they were appended, and so before the spool had them
@@ -97,7 +98,7 @@ func (buf *Buffer) Append(p []byte) (at int64, err error) {
 		inMemory = buf.grow(len(p))
 	}
 	if inMemory {
-		buf.memory = append(buf.memory, p...)
+		buf.memory.append(p)
 	} else if err := buf.spill(p); err != nil {
 		return 0, err
 	}
@@ -110,21 +111,13 @@ func (buf *Buffer) Append(p []byte) (at int64, err error) {
 	return at, nil
 }
 
-// grow makes room in memory for n more bytes, if the budget allows.
+// grow reserves memory for n more bytes, if the budget allows.
 func (buf *Buffer) grow(n int) bool {
-	need, have := len(buf.memory)+n, cap(buf.memory)
-	if need <= have {
-		return true
+	want, have, limit := buf.memory.roomFor(n), buf.memory.room(), buf.pool.Memory
+	if want > sizes.InMemory {
+		limit /= 2
 	}
-	want := min(max(need, 2*have), int(sizes.InMemory))
-	if need > want {
-		return false
-	}
-	reserved := buf.pool.reserve(int64(want - have))
-	if reserved {
-		buf.memory = append(make([]byte, 0, want), buf.memory...)
-	}
-	return reserved
+	return want == have || want <= sizes.MostInMemory && buf.pool.reserve(want-have, limit)
 }
 
 // spill writes p to the spool, without keeping readers waiting meanwhile.
@@ -134,15 +127,17 @@ func (buf *Buffer) spill(p []byte) error {
 		if err != nil {
 			return spool.Error(err)
 		}
-		if err := b.WriteAt(buf.memory, 0); err != nil {
-			b.Free()
-			return spool.Error(err)
+		for at := int64(0); at < buf.size; at += sizes.Part {
+			if err := b.WriteAt(buf.memory.from(at), at); err != nil {
+				b.Free()
+				return spool.Error(err)
+			}
 		}
 		buf.pool.spooled.Add(buf.size)
 		buf.pool.shares.add(buf, buf.size)
 		buf.pool.spools.Add(1)
-		buf.pool.memory.Add(-int64(cap(buf.memory)))
-		buf.spool, buf.memory = b, nil
+		buf.pool.memory.Add(-buf.memory.free())
+		buf.spool = b
 	}
 	b, at := buf.spool, buf.size
 	buf.mu.Unlock()
@@ -198,12 +193,15 @@ func (buf *Buffer) Offer(session *metaclient.Session) (*wire.Upload, error) {
 	if buf.upload != nil || buf.state == bufferFreed { // a writer that waits for the stores has sent it since the plan was made
 		return nil, wire.NeedsCopy
 	}
-	data := buf.memory
+	data := buf.memory.short
 	if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
 		data = make([]byte, buf.size)
 		if err := buf.spool.ReadAt(data, 0); err != nil {
 			return nil, spool.Error(err)
 		}
+	} else if data == nil {
+		data = make([]byte, buf.size)
+		buf.memory.read(data, 0)
 	}
 	buf.offered = session.NewBlob()
 	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
@@ -230,13 +228,13 @@ func (buf *Buffer) postpone(sealAt int64) {
 
 // free gives up the bytes. The caller holds buf.mu.
 func (buf *Buffer) free() {
-	buf.pool.memory.Add(-int64(cap(buf.memory)))
+	buf.pool.memory.Add(-buf.memory.free())
 	if buf.spool != nil {
 		buf.pool.discard(buf.spool, buf.size)
 		buf.pool.shares.remove(buf)
 		buf.pool.spools.Add(-1)
 	}
-	buf.memory, buf.spool, buf.state = nil, nil, bufferFreed
+	buf.spool, buf.state = nil, bufferFreed
 	buf.notify()
 }
 
@@ -254,13 +252,15 @@ func (buf *Buffer) Drop() {
 // Read fills p from a range that has been appended.
 func (buf *Buffer) Read(p []byte, at int64) error {
 	buf.mu.Lock()
-	memory, b, freed := buf.memory, buf.spool, buf.state == bufferFreed
+	b, freed := buf.spool, buf.state == bufferFreed
+	if b == nil && !freed {
+		buf.memory.read(p, at)
+	}
 	buf.mu.Unlock()
 	switch {
 	case freed:
 		return ErrFreed
 	case b == nil:
-		copy(p, memory[at:])
 		return nil
 	}
 	err := b.ReadAt(p, at)
@@ -293,6 +293,17 @@ func (s bufferSource) ReadAt(p []byte, at int64) (int, error) {
 		return int(n), io.EOF
 	}
 	return len(p), nil
+}
+
+func (s bufferSource) Lend(at, most int64) transport.Buffer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes := s.memory.lend(at, most)
+	if bytes != nil {
+		s.taken = max(s.taken, at+int64(bytes.Len()))
+		s.notify()
+	}
+	return bytes
 }
 
 func (s bufferSource) Wait(ctx context.Context, have int64) (size int64, final bool, err error) {

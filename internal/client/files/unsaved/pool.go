@@ -94,8 +94,8 @@ func (pool *Pool) Usage() Usage {
 	return Usage{Memory: pool.memory.Load(), Spooled: pool.spooled.Load(), Users: len(pool.shares.users)}
 }
 
-func (pool *Pool) reserve(n int64) bool {
-	if pool.memory.Add(n) > pool.Memory {
+func (pool *Pool) reserve(n, limit int64) bool {
+	if pool.memory.Add(n) > limit {
 		pool.memory.Add(-n)
 		return false
 	}

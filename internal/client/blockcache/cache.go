@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -94,6 +95,7 @@ type block struct {
 	blockKey
 	ready chan struct{} // closed once data and err are set
 	err   error
+	has   []ranges.Range // set with them; nil if it is whole
 
 	reuse sync.RWMutex // held for writing to take data away
 	data  []byte
@@ -274,7 +276,7 @@ func (c *Cache) fill(ctx context.Context, b *block, from Source) {
 	}
 	onDisk := c.disk.read(b.blockKey, b.data)
 	if !onDisk {
-		b.err = from.ReadAt(ctx, b.data, b.at)
+		b.err = b.fetch(ctx, from)
 	}
 	close(b.ready)
 	switch {
@@ -282,7 +284,9 @@ func (c *Cache) fill(ctx context.Context, b *block, from Source) {
 		fromDisk.Add(float64(b.size))
 	case b.err == nil:
 		fromStores.Add(float64(b.size))
-		c.disk.write(b.blockKey, b.data)
+		if b.has == nil {
+			c.disk.write(b.blockKey, b.data)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -329,7 +333,7 @@ func (b *block) read(p []byte, at int64) int {
 	if b.err != nil || b.data == nil {
 		return 0
 	}
-	return copy(p, b.data[at-b.at:])
+	return copy(p, b.from(at))
 }
 
 func (b *block) takeData() (data []byte) {

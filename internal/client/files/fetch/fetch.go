@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -64,6 +65,21 @@ func (s *Source) ReadAt(ctx context.Context, p []byte, at int64) error {
 		return wire.ErrHidden // as each store would say. The cache then asks for just what is wanted.
 	}
 	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)
+}
+
+// Readable implements blockcache.PartialSource.
+func (s *Source) Readable(ctx context.Context, within ranges.Range) (parts []ranges.Range) {
+	if s.grant(ctx).MayRead(s.blob, within.From, within.To-within.From) {
+		return nil
+	}
+	for _, pass := range s.blob.Passes {
+		for bounds := pass.GetBounds(); len(bounds) >= 2 && bounds[0] < within.To; bounds = bounds[2:] {
+			if bounds[1] > within.From {
+				parts = append(parts, ranges.Range{From: max(bounds[0], within.From), To: min(bounds[1], within.To)})
+			}
+		}
+	}
+	return parts
 }
 
 // Go implements blockcache.Source.

@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/faults"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
 )
 
 // canaries are files that are never changed or removed, and whose bytes can be found by searching
@@ -77,13 +78,15 @@ func newPiece() []byte {
 // A survey says which machines have synced each piece, and have not deleted it.
 type survey map[string][]*machine
 
-func (c *canaries) survey() survey {
+func (c *canaries) survey() survey { return c.surveyOf((*simdisk.Disk).Synced) }
+
+func (c *canaries) surveyOf(view func(*simdisk.Disk) *simdisk.Disk) survey {
 	s := survey{}
 	for _, m := range c.machines {
 		if !m.isServer() || m.node.Role == config.RoleWitness {
 			continue
 		}
-		for piece := range piecesOn(m.disk.Synced()) {
+		for piece := range piecesOn(view(m.disk)) {
 			if !slices.Contains(s[string(piece)], m) {
 				s[string(piece)] = append(s[string(piece)], m)
 			}
@@ -246,11 +249,13 @@ func (c *canaries) checkDoubledWithout(drained *machine) {
 	}
 }
 
-// excuseLosses is called just after a fault has destroyed something.
+// excuseLosses is called just after a fault has destroyed something. A deletion that a store has
+// already written came before that fault, though it is synced after.
 func (c *canaries) excuseLosses() {
-	s := c.survey()
+	synced, written := c.survey(), c.surveyOf(func(d *simdisk.Disk) *simdisk.Disk { return d })
 	for _, k := range c.all {
-		k.stored = c.sites(s, k, isStore)
+		undeleted := c.sites(written, k, isStore)
+		k.stored = slices.DeleteFunc(c.sites(synced, k, isStore), func(site string) bool { return !slices.Contains(undeleted, site) })
 	}
 }
 

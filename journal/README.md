@@ -318,3 +318,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
 - [475. Bytes at the network's speed](475-bytes-at-the-networks-speed.md).
+- [476. One route for a far save that is not inline](476-one-route.md).
+- [477. Fast untuned](477-fast-untuned.md).
+- [478. Lanes](478-lanes.md).
+- [479. Fewer passes over a byte](479-fewer-passes-over-a-byte.md).
+- [480. Cached blocks with holes](480-blocks-with-holes.md).

@@ -40,10 +40,7 @@ func (u *Upload) Wait(ctx context.Context) error {
 		if err := u.pool.awaitStores(ctx, u.done); err != nil {
 			return err
 		}
-		waited, clock := time.Since(began), stages.Of(ctx)
-		permit := min(u.clock.Get(stages.Permit), waited)
-		clock.Add(stages.Permit, permit)
-		clock.Add(stages.Store, waited-permit)
+		u.charge(ctx, began)
 	}
 	if u.err != nil {
 		if err := u.pool.router.AwaitWritable(ctx); err != nil {
@@ -51,6 +48,14 @@ func (u *Upload) Wait(ctx context.Context) error {
 		}
 	}
 	return u.err
+}
+
+// charge divides a wait for the upload between the link and the stores.
+func (u *Upload) charge(ctx context.Context, began time.Time) {
+	waited, clock := time.Since(began), stages.Of(ctx)
+	permit := min(u.clock.Get(stages.Permit), waited)
+	clock.Add(stages.Permit, permit)
+	clock.Add(stages.Store, waited-permit)
 }
 
 // lead returns how far a writer may be ahead of the stores just now. A crowd of them

@@ -3,6 +3,7 @@ package unsaved
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -57,20 +58,37 @@ func Name(ctx context.Context, session *metaclient.Session, t Target, buffers []
 	return slices.Insert(Results(others), i, named), nil
 }
 
-// name returns once little is left to send, since the primary waits only briefly.
-func (buf *Buffer) name(ctx context.Context, session *metaclient.Session) (*wire.Upload, error) {
-	buf.mu.Lock()
-	defer buf.mu.Unlock()
-	for buf.isNameable() && buf.size > sizes.Middling && buf.taken < buf.size {
+// awaitTaken returns once little is left to send, since the primary waits only briefly. It fails if the upload does meanwhile.
+func (buf *Buffer) awaitTaken(ctx context.Context) error {
+	var u *Upload
+	for began := time.Now(); ; {
+		buf.mu.Lock()
+		if !buf.isNameable() || buf.upload == nil || buf.size <= sizes.Middling || buf.taken == buf.size {
+			buf.mu.Unlock()
+			if u == nil {
+				return nil
+			}
+			if u.charge(ctx, began); !work.IsClosed(u.done) {
+				return nil
+			}
+			return u.Wait(ctx)
+		}
+		u = buf.upload
 		changed := buf.nextChange()
 		buf.mu.Unlock()
-		err := buf.pool.awaitStores(ctx, changed)
-		buf.mu.Lock()
-		if err != nil {
-			return nil, err
+		if err := buf.pool.awaitStores(ctx, changed); err != nil {
+			return err
 		}
 	}
-	if !buf.isNameable() || buf.upload.offered.GetSession() != session.ID() { // the upload or its session has ended since
+}
+
+func (buf *Buffer) name(ctx context.Context, session *metaclient.Session) (*wire.Upload, error) {
+	if err := buf.awaitTaken(ctx); err != nil {
+		return nil, err
+	}
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.isNameable() || buf.upload == nil || buf.upload.offered.GetSession() != session.ID() { // the upload or its session has ended since
 		return nil, wire.NeedsCopy
 	}
 	return &wire.Upload{Id: buf.upload.offered, Size: uint64(buf.size), Checksum: buf.checksum, ReceiptsFollow: true}, nil

@@ -36,6 +36,22 @@ After a pause of 0.6 s, at 9000 and stock, 256 KiB took 43 ms and now 30; 1 MiB 
 **So TCP is no longer what limits a write, and the processor's goals are far off.** The goals were set on an Intel machine, where the old code cost 8.6 and 3.6.
 One stream at 9000 bytes and stock now costs more: 11.6 s/GB, for 10.9.
 
+## Each change by itself
+
+This is 9000 and stock, with each change added to those above it, in three rounds. But it had only **four cores of a busy machine,** which the delay line shared.
+So from BBR on the processors were the limit, and most differences are noise. It shows BBR's gain and the hash's. It does not show that counted buffers pay, and lanes slowed a write here. Repeat it on a quiet machine.
+
+| | one stream written, MB/s | read | 27 MB saved, ms | read | s/GB: 27 MB saved | stream read |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 170 (160–190) | 328 (182–331) | 274 (249–304) | 134 (128–146) | 11.0 | 4.8 |
+| one route | 143 (103–190) | 324 (263–401) | 288 (245–299) | 103 (99–165) | 11.6 | 4.8 |
+| BBR and buffers | 202 (185–204) | 363 (338–406) | 190 (185–196) | 100 (77–102) | 10.6 | 5.0 |
+| lanes | 157 (152–158) | 385 (377–385) | 202 (194–223) | 101 (99–103) | 10.9 | 4.4 |
+| a wide first window | 181 (170–183) | 433 (412–491) | 211 (178–213) | 98 (94–100) | 11.5 | 3.7 |
+| one hash | 182 (174–193) | 472 (452–481) | 180 (178–201) | 95 (95–98) | 9.6 | 3.4 |
+| counted buffers | 185 (171–207) | 395 (392–463) | 210 (197–212) | 101 (96–101) | 10.3 | 4.2 |
+| 32 MiB in memory | 181 (181–200) | 448 (384–481) | 187 (184–188) | 102 (101–106) | 9.1 | 3.5 |
+
 ## Unsaved bytes have a package
 
 Buffers, their uploads, their moves and the shares of the spool were four files of `client/files`, and reached into its handles.
@@ -56,10 +72,10 @@ Seeds 1 to 32 failed once. In seed 25 a surplus copy's deletion was ordered 5 ms
 
 ## What is done, and what is not
 
-**Done:** the package, and its simulation; one route; BBR, buffers and their report; lanes both ways; one hash for a forwarded upload; counted buffers from the mount's memory to the second store; both gaps in the checksums; reading ahead in a patched file.
+**Done:** the package, and its simulation; one route, though a crowd still takes it for small saves; BBR, buffers and their report; lanes both ways; one hash for a forwarded upload; counted buffers from the mount's memory to the second store; both gaps in the checksums; reading ahead in a patched file.
 
 **Not done:**
-- The tuned rates, the processor's goals, and reads of 27 MB. Nothing was run on separate machines, and the pacer was not tried at ten times the rate.
+- The tuned rates, the processor's goals, and reads of 27 MB. Nothing was run on separate machines. The storms' tests pass, but no storm was timed, and the pacer was not tried at ten times the rate.
 - A tree hash; answering a `write` before it is spooled; plain frames in place of gRPC.
 - Lanes for the journal, for a relay's fetches, and for one long read, as when a store copies a blob. Repeating a late upload at another store.
 - A list of ranges in one request, and so compaction, strided readers, and what an open file pins.
@@ -67,5 +83,5 @@ Seeds 1 to 32 failed once. In seed 25 a surplus copy's deletion was ordered 5 ms
 - The simulation still makes no direct writes, and `deploy/package/try.sh` was not run with the two new files.
 - No run had a mixture of releases. Lanes, the forwarded digest and large named blobs wait for protocol 7's retirement, and only unit tests show that.
 
-**Next:** profile one stream on the tuned path. It did not get faster, though it lost a hash and several copies, so its limit is elsewhere.
+**Next:** run all of `.ci/run`, since only some of the whole-grid tests have been. Then profile one stream on the tuned path. It did not get faster, though it lost a hash and several copies, so its limit is elsewhere.
 The suspects are the mount's `write`, which spools before it answers, and the first store's one goroutine, which decodes, sums twice and writes. Then widen the first window of reading ahead, which by counting costs a file of 27 MB three round trips.

@@ -12,3 +12,23 @@ The last three were one idea, [receipts that go to the primary](095-receipts-go-
 
 The request has the checksum of all that was written, which also closed [X4450](bugs/X4450-bytes-that-rot-in-the-spool-are-saved.md).
 
+| round trips at the far site, three runs in turn on a busy machine | before | after |
+|---|--:|--:|
+| gateway, 200 KiB | 3.2 to 3.5 | **2.1 to 2.5** |
+| gateway, 1 MiB | 4.1 to 4.5 | **3.3 to 4.0** |
+| mount, 200 KiB | 2.0 to 2.2 | 2.0 to 2.2 |
+| mount, 1 MiB | 2.8 to 3.5 | 3.1 to 3.2 |
+
+By counting, a large save gains one trip. That was lost in the noise.
+
+## A crowd's small saves are still named
+
+The plan was to delete that rule too, and [a patch](patches/476-no-crowds.patch) does. It cost too much. Four mounts at the far site saved 60,000 files of up to 64 KiB, on a quiet machine of 32 cores, three times in turn.
+
+| | 581bf2df | with all these changes, and the patch |
+|---|--:|--:|
+| flat out, files a second | 11,311; 11,831; 11,793 | 11,412; 10,658; 11,023 |
+| MB that the disks wrote | 3,492; 3,021; 3,159 | 5,982; 6,359; 6,147 |
+| the same at 6,000 a second | 7,385; 6,437; 6,438 | 6,381; 6,318; 6,293 |
+
+So the rule stays, as one more reason to take the named route, and now holds for Go clients too.

@@ -9,3 +9,10 @@ Each range is its own request, though small ones share a message. A list in one 
 
 With 64 overwrites in 32 MiB, read by 128 KiB, the cache was missed 313 times. `TestAPatchedFileIsStillReadAhead` now allows 32.
 
+| a centre reads 64 MiB, MiB/s; three runs in turn on a busy machine | before | after |
+|---|--:|--:|
+| 125 overwrites, by 128 KiB | 12, 12, 12 | 176, 134, 189 |
+| by 1 MiB | 37, 37, 42 | 147, 137, 179 |
+| none, by 128 KiB | 200, 244, 244 | 165, 156, 167 |
+
+The last row looked like a loss. In 16 more reads of each, on new grids, it was not told from the noise: 143 to 284 before, and 152 to 281 after.

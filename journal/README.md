@@ -326,3 +326,9 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
 - [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.
 - [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.
+- [475. Bytes at the network's speed](475-bytes-at-the-networks-speed.md).
+- [476. One route for a far save that is not inline](476-one-route.md).
+- [477. Fast untuned](477-fast-untuned.md).
+- [478. Lanes](478-lanes.md).
+- [479. Fewer passes over a byte](479-fewer-passes-over-a-byte.md).
+- [480. Cached blocks with holes](480-blocks-with-holes.md).

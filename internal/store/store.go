@@ -125,6 +125,8 @@ type server struct {
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 	fetched      atomic.Uint64                   // bytes of copies, since the last heartbeat
 
+	heldBack transport.Finding // a client's
+
 	limits         peerLimits
 	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it
 	arrivingBytes  *limits.Pool // likewise, of whole uploads
@@ -132,6 +134,7 @@ type server struct {
 	uploadCount    uploadCount
 	unhashed       chan struct{} // see digester
 	attempts       attempts
+	junctions      junctions
 	revocations    *revocations
 	repair, urgent *semaphore.Weighted // memory for commands
 }
@@ -161,6 +164,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	}
 	s.milestones.news = wait.NewNotifier()
 	s.unhashed = make(chan struct{}, maxUnhashed)
+	s.junctions.all = map[junctionKey]*junction{}
 	s.attempts.byBlob = map[disk.Blob]overlap{}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
@@ -183,7 +187,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	}
 	s.tasks.Go(func() { s.watchDisk(ctx) })
 	s.tasks.Go(func() { s.audit(ctx) })
-	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))
+	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow()))
 	wire.RegisterStoreServer(rpc, s)
 	wire.RegisterBlocksServer(rpc, blockServer{s})
 	s.tasks.Go(func() {

@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"io"
 	"sync/atomic"
 
@@ -16,10 +16,10 @@ import (
 )
 
 // A boundedPart keeps to maxEnvelope.
-type boundedPart struct{ storeclient.ReusedPart }
+type boundedPart struct{ storeclient.ReceivedPart }
 
 func (p *boundedPart) UnmarshalVT(data []byte) error {
-	err := p.ReusedPart.UnmarshalVT(data)
+	err := p.ReceivedPart.UnmarshalVT(data)
 	if err == nil && len(data) > maxEnvelope+len(p.Data) {
 		return errPadded
 	}
@@ -30,21 +30,16 @@ func (p *boundedPart) UnmarshalVT(data []byte) error {
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
 	return s.serveStream(func(timer peerTimer) error {
-		var last boundedPart
-		defer last.Release()
-		next := func() (*wire.UploadPart, error) {
-			last.Release() // the wait may be long
-			err := timer.during(func() error { return stream.RecvMsg(&last) })
-			if errors.Is(err, io.EOF) {
-				err = wire.Errorf(wire.Invalid, "the upload ended before its last part")
-			}
-			return &last.UploadPart, err
-		}
-		first, err := next()
+		parts := partReader{own: stream, timer: timer}
+		defer parts.release()
+		first, err := parts.next()
 		if err != nil {
 			return err
 		}
 		header := first.Header
+		if parts.junction, err = s.junctions.begin(ctx, header.GetTicket()); err != nil {
+			return err
+		}
 		s.uploadCount.open.Add(1)
 		defer s.uploadCount.open.Add(-1)
 		release, err := s.admit(ctx, header)
@@ -54,13 +49,13 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
 		w := window{uploadCount: &s.uploadCount}
-		reply, err := s.receive(ctx, header, func() (*wire.UploadPart, error) {
+		reply, err := s.receive(ctx, header, func() (*storeclient.ReceivedPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
 					return nil, err
 				}
 			}
-			part, err := next()
+			part, err := parts.next()
 			w.taken += uint64(len(part.GetData()))
 			return part, err
 		})
@@ -79,12 +74,17 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 		return nil, wire.Errorf(wire.Invalid, "an upload must start with its header")
 	case h.Forward != nil && isServer(peer):
 		return nil, errForwardedTwice
+	case h.DigestFollows && peer.Role != auth.RoleStore:
+		return nil, wire.Errorf(wire.Unauthorized, "only a store may vouch for a digest")
 	}
 	if err := s.mayWrite(ctx, peer, h.Grant, h.Ino, h.Blob); err != nil {
 		return nil, err
 	}
 	if err := s.disk.Accepting(0); err != nil {
 		return nil, err
+	}
+	if h.HeldBack != wire.HeldBack_NONE {
+		s.heldBack.Note(&wire.HeldBack{Cause: h.HeldBack, From: peer.Holder()})
 	}
 	h.User = userOf(peer, h)
 	pools, who := s.limits.of(peer), personOf(h)
@@ -123,6 +123,11 @@ func (w digestWriter) Write(p []byte) (n int, err error) {
 	return n, err
 }
 
+func (w digestWriter) writeCounted(bytes transport.Buffer) (err error) {
+	w.digest.addCounted(bytes, func() { _, err = w.Writer.Write(bytes.ReadOnlyData()) })
+	return err
+}
+
 func (w digestWriter) Close() {
 	w.Writer.Close()
 	w.digest.catchUp(0)
@@ -141,25 +146,25 @@ type relay struct {
 	err    error
 }
 
-func (r *relay) send(part *wire.UploadPart) {
+func (r *relay) send(part storeclient.Part) {
 	if r.stream != nil && r.err == nil {
 		r.err = r.stream.Send(part)
 	}
 }
 
-func (r *relay) outcome() *wire.Placed {
+func (r *relay) outcome(digest []byte) *wire.Placed {
 	switch {
 	case r.err != nil:
 		return placed(nil, r.err)
 	case r.stream != nil:
-		p := placed(r.stream.Receipt())
+		p := placed(r.stream.Receipt(digest))
 		p.PermitWait = int64(r.clock.Get(stages.Permit))
 		return p
 	}
 	return nil
 }
 
-func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
+func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*storeclient.ReceivedPart, error)) (*wire.UploadReply, error) {
 	var onward relay
 	if h.Forward != nil {
 		onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h)
@@ -169,7 +174,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
-	receipt, err := s.keepParts(ctx, blobOf(h.Ino, h.Blob), func() (*wire.UploadPart, error) {
+	receipt, err := s.keepParts(ctx, h, func() (*storeclient.ReceivedPart, error) {
 		part, err := next()
 		if err == nil && !part.Last {
 			err = grown.add(ctx, len(part.Data))
@@ -179,52 +184,80 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		}
 		s.uploadCount.heldUp.Add(1)
 		defer s.uploadCount.heldUp.Add(-1)
-		onward.send(part)
+		onward.send(part.Part())
 		return part, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if h.TellPrimary && receipt.Size <= storeclient.MiddlingBlob && s.TellPrimary != nil {
+	if h.TellPrimary && s.TellPrimary != nil {
 		s.TellPrimary(receipt)
 	}
-	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
+	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome(receipt.Digest)}, nil
 }
 
 // keepParts makes a copy of an upload's parts.
-func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
+//
+// A second hop may take the first's digest. That store passed on the very bytes that it hashed, and the
+// checksum of the whole catches an accident on the way. See journal/479-fewer-passes-over-a-byte.md.
+func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func() (*storeclient.ReceivedPart, error)) (*wire.Receipt, error) {
+	blob := blobOf(h.Ino, h.Blob)
 	s.attempts.begin(blob)
 	defer s.attempts.end(blob)
 	w := s.create(blob)
 	defer w.Close()
-	var part *wire.UploadPart
-	digestRest := func() (_ []byte, err error) {
-		w.Close() // others can use its room meanwhile
+	w.digest.off = h.DigestFollows
+	part := new(storeclient.ReceivedPart)
+	digest := func() (_ []byte, err error) {
 		for !part.Last {
 			if part, err = next(); err != nil {
 				return nil, err
 			}
-			w.digest.add(part.Data, func() {})
+			w.digest.addCounted(part.Part().Bytes, func() {})
+		}
+		if h.DigestFollows {
+			return digestIn(next())
 		}
 		return w.digest.sum(), nil
 	}
-	for !part.GetLast() {
+	reconsider := func(refusal error) (*wire.Receipt, error) {
+		return s.reconsider(ctx, blob, refusal, func() ([]byte, error) {
+			w.Close() // others can use its room meanwhile
+			return digest()
+		})
+	}
+	for !part.Last {
 		var err error
 		if part, err = next(); err != nil {
 			return nil, err
 		}
-		if _, err := w.Write(part.Data); err != nil {
-			return s.reconsider(ctx, blob, err, digestRest)
+		if err := w.writeCounted(part.Part().Bytes); err != nil {
+			return reconsider(err)
 		}
 	}
 	if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
 		return nil, errChecksum
 	}
-	receipt, err := s.commit(w)
+	c, err := w.Commit()
 	if err != nil {
-		return s.reconsider(ctx, blob, err, digestRest)
+		_, err = s.receipt(c, err) // which counts it
+		return reconsider(err)
 	}
-	return receipt, nil
+	sum, err := digest()
+	if err != nil {
+		return nil, err
+	}
+	return s.receiptWith(sum, c, nil)
+}
+
+func digestIn(part *storeclient.ReceivedPart, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	if len(part.Digest) != sha256.Size {
+		return nil, wire.Errorf(wire.Invalid, "the upload's digest did not follow it")
+	}
+	return part.Digest, nil
 }
 
 // TopUp implements wire.StoreServer.

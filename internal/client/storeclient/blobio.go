@@ -21,12 +21,14 @@ package storeclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
@@ -38,12 +40,8 @@ import (
 const (
 	// SmallBlob is the most that is put or read in one batched request.
 	SmallBlob = 256 << 10
-	// MiddlingBlob is the most whose save takes its time in round trips, and not in bytes. Its receipts may go straight to the primary.
-	MiddlingBlob = 8 << 20
-	// PartSize is how many bytes of a stream travel in one message.
-	PartSize = 256 << 10
-	// FirstWindow is how much of a stream may be under way at its start.
-	FirstWindow = 2 << 20
+	// PartSize is the most that travels in one message of a stream.
+	PartSize = sizes.MaxPart
 
 	// One user's large uploads at once, while they grow and once they are whole. The rest wait
 	// here, where they cost a store nothing and hold up nobody else.
@@ -200,6 +198,17 @@ func (c *Client) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.S
 	defer op.end()
 	reply, err := op.peer.bulk.Command(op, cmd)
 	return reply, op.outcome(err)
+}
+
+// DespiteNewGrants returns the error for a transfer that went on failing with grants that had just been given.
+// If a store called those expired, the user lacks no right:
+//  1. A metadata server restarts with no primary in reach, and dates its grants by a new clock.
+//  2. A store cannot reach that server, and asks another, which has never heard of the clock.
+func DespiteNewGrants(err error) error {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Error() == wire.ErrGrantExpired.Error() {
+		return wire.Errorf(wire.Unreachable, "a store cannot reach the metadata server that let the file be opened; `twinfs status` says what to do")
+	}
+	return err
 }
 
 // pause sleeps, unless the caller gives up or the client closes.

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -37,7 +40,7 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 	if err := u.awaitSource(ctx, 0); err != nil {
 		return nil, sourceFailure(ctx, err)
 	}
-	header.Growing = !u.final
+	header.Growing, header.HeldBack = !u.final, transport.HeldBack().GetCause()
 	endTurn, err := u.client.takeTurn(ctx, header)
 	if err != nil {
 		return nil, err
@@ -55,17 +58,17 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		if err := u.awaitPart(s.op, sent); err != nil {
 			return nil, err
 		}
-		buffer := parts.Get().(*[PartSize]byte)
-		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, PartSize)]}
-		if err = readSource(u.Source, part.Data, sent); err == nil {
-			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
-			last = u.final && sent == u.size
-			if last {
-				part.Last, part.Size, part.Checksum = true, uint64(sent), sum
-			}
-			err = s.Send(part)
+		bytes, err := nextBytes(u.Source, sent, min(u.size-sent, sizes.Part))
+		if err != nil {
+			return nil, err
 		}
-		parts.Put(buffer)
+		sent, sum = sent+int64(bytes.Len()), wire.Checksum(sum, bytes.ReadOnlyData())
+		part := Part{Bytes: bytes}
+		if last = u.final && sent == u.size; last {
+			part.Last, part.Size, part.Checksum = true, uint64(sent), sum
+		}
+		err = s.Send(part)
+		bytes.Free()
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +83,7 @@ func (p *peer) headStart() uint64 {
 	if p.load.Load() > 1 {
 		return 0
 	}
-	return min(p.firstAllowed.Load(), FirstWindow)
+	return min(p.firstAllowed.Load(), sizes.FirstWindow)
 }
 
 // takeTurn counts a large upload against its user. One that is growing does not wait.
@@ -100,7 +103,7 @@ func (c *Client) takeTurn(ctx context.Context, h *wire.UploadHeader) (end func()
 
 // awaitPart waits until there is something to send, or it is time to send nothing.
 func (u *uploader) awaitPart(ctx context.Context, sent int64) error {
-	if u.final || u.size-sent >= PartSize {
+	if u.final || u.size-sent >= sizes.Part {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, stillHereEvery)
@@ -121,25 +124,34 @@ func sourceFailure(ctx context.Context, err error) error {
 
 // A Stream is one large upload to one store. It must be closed.
 type Stream struct {
-	op    *operation
-	flow  pace.Flow
-	clock *stages.Clock
-	parts wire.Store_UploadClient
+	op     *operation
+	flow   pace.Flow
+	clock  *stages.Clock
+	parts  wire.Store_UploadClient
+	lane   *lane // which has that stream
+	spread spread
 
 	sent, allowed uint64
 	answered      bool
+	digestFollows bool
 }
 
 func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
+	ctx, fail := context.WithCancelCause(ctx)
 	op, err := c.begin(ctx, to)
 	if err != nil {
+		fail(nil)
 		return nil, err
 	}
+	if c.opts.Dialer.Retired() {
+		header.Ticket = rand.Uint64()
+	}
 	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
+	s.lane, s.spread = op.peer.lanes.take(), spread{op: op, fail: fail, ticket: header.Ticket}
+	if s.parts, err = s.lane.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
-		err = s.Send(&wire.UploadPart{Header: header})
+		err = s.say(&wire.UploadPart{Header: header})
 	}
 	if err != nil {
 		s.Close()
@@ -149,21 +161,30 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 }
 
 // Send passes on one part, and blocks while the store or the link is behind.
-func (s *Stream) Send(part *wire.UploadPart) error {
-	for len(part.Data) > 0 && s.sent >= s.allowed {
+func (s *Stream) Send(part Part) error {
+	for part.Bytes.Len() > 0 && s.sent >= s.allowed {
 		if _, err := s.receive(); err != nil {
 			return err
 		}
 	}
-	if s.op.peer.far && len(part.Data) > 0 {
+	if s.op.peer.far && part.Bytes.Len() > 0 {
 		return s.sendPaced(part)
 	}
 	return s.send(part)
 }
 
-func (s *Stream) send(part *wire.UploadPart) error {
-	s.sent += uint64(len(part.Data))
-	err := s.parts.Send(part)
+func (s *Stream) send(part Part) error {
+	s.sent += uint64(part.Bytes.Len())
+	message, err := s.spread.send(part)
+	if err != nil {
+		return err
+	}
+	return s.say(message)
+}
+
+// say sends a message on the upload's own stream.
+func (s *Stream) say(message any) error {
+	err := s.parts.SendMsg(message)
 	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
 		_, err = s.finish()
 		return cmp.Or(err, wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name))
@@ -194,8 +215,13 @@ func (s *Stream) finish() (*wire.UploadReply, error) {
 	}
 }
 
-// Receipt waits for the store's answer to the last part.
-func (s *Stream) Receipt() (*wire.Receipt, error) {
+// Receipt waits for the store's answer to the last part. digest is that of all the parts.
+func (s *Stream) Receipt(digest []byte) (*wire.Receipt, error) {
+	if s.digestFollows {
+		if err := s.say(&wire.UploadPart{Digest: digest}); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := s.finish()
 	return reply.GetReceipt(), err
 }
@@ -203,6 +229,8 @@ func (s *Stream) Receipt() (*wire.Receipt, error) {
 // Close abandons the upload, unless it has ended.
 func (s *Stream) Close() {
 	s.op.peer.client.opts.Pacer.End(s.flow)
+	s.spread.close()
+	s.lane.release()
 	s.op.end()
 }
 
@@ -216,9 +244,12 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 	if err != nil {
 		return nil, err
 	}
-	s, err := c.openStream(ctx, to, forwardedHeader(header))
+	header = forwardedHeader(header)
+	header.DigestFollows = c.opts.Dialer.Retired()
+	s, err := c.openStream(ctx, to, header)
 	if err == nil {
-		s.allowed = FirstWindow // waiting to be told would cost a round trip of the link
+		s.digestFollows = header.DigestFollows
+		s.allowed = sizes.FirstWindow // waiting to be told would cost a round trip of the link
 	}
 	return s, err
 }

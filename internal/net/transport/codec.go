@@ -24,8 +24,10 @@ func (codec) Name() string { return "proto" }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
+	case *Lent:
+		return m.data, nil
 	case fastMessage:
-		buffer := newBuffer(m.SizeVT())
+		buffer := NewBuffer(m.SizeVT())
 		if _, err := m.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {
 			buffer.Free()
 			return nil, err
@@ -38,21 +40,22 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	return nil, fmt.Errorf("%T is not a protobuf message", v)
 }
 
-func newBuffer(size int) mem.Buffer {
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		return make(mem.SliceBuffer, size)
-	}
-	return mem.NewBuffer(buffers.Get(size), &buffers)
-}
-
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	stream, charged := v.(*chargedStream)
+	if charged {
+		v, stream.length = stream.into, messageHeader+int64(data.Len())
+	}
+	if m, ok := v.(scattered); ok {
+		if done, err := scatter(data, m); done {
+			return err
+		}
+	}
 	buffer := data.MaterializeToBuffer(&buffers)
 	defer buffer.Free()
-	if stream, ok := v.(*chargedStream); ok {
+	if charged {
 		if err := stream.admit(buffer.ReadOnlyData()); err != nil {
 			return err
 		}
-		v = stream.into
 	}
 	switch m := v.(type) {
 	case fastMessage:

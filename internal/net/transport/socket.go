@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,7 +37,9 @@ type socket struct {
 	writes atomic.Uint64 // begun plus finished, so odd during one
 	meter  *meter        // nil unless its bytes are counted
 	pulse  *Pulse        // may be nil
-	leave  func()        // ends a handshake's turn; nil unless it has one
+	gauge  *gauge        // nil unless it is TCP; guarded by sending
+	nearby bool
+	leave  func() // ends a handshake's turn; nil unless it has one
 
 	onFlow atomic.Pointer[func()] // see OnFlow
 	pieces int                    // reads that have brought bytes since TLS last gave any out; only the reader uses it
@@ -47,15 +50,18 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) *socket {
+	var g *gauge
+	var near bool
 	if tcp, ok := c.(*net.TCPConn); ok {
-		SuitDistance(tcp)
+		near = SuitDistance(tcp)
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Without the option, latency under load is worse and nothing else.
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
+			g = &gauge{raw: raw, peer: tcp.RemoteAddr()}
 		}
 		c = nonblock.Wrap(tcp)
 	}
-	return &socket{Conn: c, reader: c}
+	return &socket{Conn: c, reader: c, gauge: g, nearby: near}
 }
 
 // endTurn comes before anything that might wait for the peer.
@@ -109,6 +115,9 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // send closes the socket if it fails, since its caller may have nobody to tell.
 func (s *socket) send(p []byte) (sent int, err error) {
+	if s.gauge != nil && len(p) >= recordBytes {
+		defer s.gauge.wrote(time.Now())
+	}
 	for sent < len(p) && err == nil {
 		var n int
 		s.writes.Add(1)

@@ -491,8 +491,12 @@ type UploadHeader struct {
 	Growing bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
 	// Whose share of the link it counts against. This is believed only of a peer that
 	// acts for many users, with a session's grant, which names none of them.
-	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
-	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // for up to 8 MiB: each store sends the primary its receipt too
+	User        uint32         `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
+	TellPrimary bool           `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"`                       // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
+	HeldBack    HeldBack_Cause `protobuf:"varint,80,opt,name=held_back,json=heldBack,proto3,enum=twinfs.v1.HeldBack_Cause" json:"held_back,omitempty"` // what has lately limited the client's streams, which only a sender can tell
+	Ticket      uint64         `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                  // random, and new for each attempt, if parts may come on lanes
+	// From a store, in protocol 8: one more part follows the last, with the digest that this store need not then make.
+	DigestFollows bool `protobuf:"varint,82,opt,name=digest_follows,json=digestFollows,proto3" json:"digest_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +580,27 @@ func (x *UploadHeader) GetTellPrimary() bool {
 	return false
 }
 
+func (x *UploadHeader) GetHeldBack() HeldBack_Cause {
+	if x != nil {
+		return x.HeldBack
+	}
+	return HeldBack_NONE
+}
+
+func (x *UploadHeader) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *UploadHeader) GetDigestFollows() bool {
+	if x != nil {
+		return x.DigestFollows
+	}
+	return false
+}
+
 // PutBlob is a whole small upload.
 type PutBlob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -638,6 +663,9 @@ type UploadPart struct {
 	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Size          uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Lane          uint32                 `protobuf:"varint,80,opt,name=lane,proto3" json:"lane,omitempty"` // from 1. In an Upload it stands alone, in place of the next part on that lane
+	Ticket        uint64                 `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,82,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +733,27 @@ func (x *UploadPart) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *UploadPart) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *UploadPart) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *UploadPart) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // UploadReply has allow, except the last, which has the outcome.
@@ -1487,7 +1536,7 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xeb\x01\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xe2\x02\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1495,19 +1544,25 @@ const file_store_proto_rawDesc = "" +
 	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x12\x18\n" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
-	"\ftell_primary\x18\a \x01(\bR\vtellPrimaryB\n" +
+	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x126\n" +
+	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBack\x12\x16\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12%\n" +
+	"\x0edigest_follows\x18R \x01(\bR\rdigestFollowsB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12&\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\x95\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xd9\x01\n" +
 	"\n" +
 	"UploadPart\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x82\x01\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x12\n" +
+	"\x04lane\x18P \x01(\rR\x04lane\x12\x16\n" +
+	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06digest\x18R \x01(\fR\x06digest\"\x82\x01\n" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
@@ -1568,11 +1623,12 @@ const file_store_proto_rawDesc = "" +
 	"lastSerial\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x122\n" +
 	"\tmilestone\x18\b \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12(\n" +
-	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\xe0\x02\n" +
+	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\x99\x03\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
 	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +
-	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x010\x01\x12/\n" +
+	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x010\x01\x127\n" +
+	"\x04Lane\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x01\x12/\n" +
 	"\x04Read\x12\x13.twinfs.v1.ReadCopy\x1a\x10.twinfs.v1.Chunk0\x01\x123\n" +
 	"\x05TopUp\x12\x17.twinfs.v1.TopUpRequest\x1a\x11.twinfs.v1.Placed\x12@\n" +
 	"\aCommand\x12\x17.twinfs.v1.StoreCommand\x1a\x1c.twinfs.v1.StoreCommandReplyB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
@@ -1616,12 +1672,13 @@ var file_store_proto_goTypes = []any{
 	(*Receipt)(nil),           // 22: twinfs.v1.Receipt
 	(*Failure)(nil),           // 23: twinfs.v1.Failure
 	(*Grant)(nil),             // 24: twinfs.v1.Grant
-	(*Pass)(nil),              // 25: twinfs.v1.Pass
-	(*Milestone)(nil),         // 26: twinfs.v1.Milestone
-	(*Ancestry)(nil),          // 27: twinfs.v1.Ancestry
-	(*Blob)(nil),              // 28: twinfs.v1.Blob
-	(*Extent)(nil),            // 29: twinfs.v1.Extent
-	(*DiskFault)(nil),         // 30: twinfs.v1.DiskFault
+	(HeldBack_Cause)(0),       // 25: twinfs.v1.HeldBack.Cause
+	(*Pass)(nil),              // 26: twinfs.v1.Pass
+	(*Milestone)(nil),         // 27: twinfs.v1.Milestone
+	(*Ancestry)(nil),          // 28: twinfs.v1.Ancestry
+	(*Blob)(nil),              // 29: twinfs.v1.Blob
+	(*Extent)(nil),            // 30: twinfs.v1.Extent
+	(*DiskFault)(nil),         // 31: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
 	21, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
@@ -1637,51 +1694,54 @@ var file_store_proto_depIdxs = []int32{
 	3,  // 10: twinfs.v1.StoreReply.chunk:type_name -> twinfs.v1.Chunk
 	24, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
 	21, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
-	8,  // 13: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
-	3,  // 14: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
-	8,  // 15: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
-	22, // 16: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
-	2,  // 17: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
-	24, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
-	1,  // 19: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
-	25, // 20: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
-	24, // 21: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
-	22, // 22: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
-	16, // 23: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
-	16, // 24: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
-	17, // 25: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
-	1,  // 26: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
-	1,  // 27: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
-	18, // 28: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
-	15, // 29: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
-	26, // 30: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
-	27, // 31: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
-	28, // 32: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
-	21, // 33: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
-	28, // 34: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
-	29, // 35: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
-	1,  // 36: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
-	2,  // 37: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	19, // 38: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	26, // 39: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
-	30, // 40: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 41: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 42: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 43: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 44: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 45: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 46: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 47: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 48: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 49: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 50: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 51: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	20, // 52: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	47, // [47:53] is the sub-list for method output_type
-	41, // [41:47] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 13: twinfs.v1.UploadHeader.held_back:type_name -> twinfs.v1.HeldBack.Cause
+	8,  // 14: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
+	3,  // 15: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
+	8,  // 16: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
+	22, // 17: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
+	2,  // 18: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
+	24, // 19: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
+	1,  // 20: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
+	26, // 21: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
+	24, // 22: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
+	22, // 23: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
+	16, // 24: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
+	16, // 25: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
+	17, // 26: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
+	1,  // 27: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
+	1,  // 28: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
+	18, // 29: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
+	15, // 30: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
+	27, // 31: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
+	28, // 32: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
+	29, // 33: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
+	21, // 34: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
+	29, // 35: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
+	30, // 36: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
+	1,  // 37: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
+	2,  // 38: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
+	19, // 39: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	27, // 40: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	31, // 41: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 42: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 43: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 44: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	10, // 45: twinfs.v1.Store.Lane:input_type -> twinfs.v1.UploadPart
+	12, // 46: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 47: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 48: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 49: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 50: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 51: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	11, // 52: twinfs.v1.Store.Lane:output_type -> twinfs.v1.UploadReply
+	3,  // 53: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 54: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	20, // 55: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	49, // [49:56] is the sub-list for method output_type
+	42, // [42:49] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

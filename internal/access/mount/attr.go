@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -28,18 +29,13 @@ func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	defer l.fs.untold.hold(c)()
 	l.fs.names.awaitSlowSave(c)
 	n := c.node()
-	if l.fs.inodes.RoleOf(c.from.Pid) == caller.Asker {
-		n.askers.Add(1)
-		defer n.askers.Add(-1)
-	}
+	k := c.inKernel(n)
+	defer k.BeginStat(kernelAsks).End()
 	c.persistIfMaking(n)
-	if !n.open.empty() && (kernelAsks || n.cache.Paged()) {
-		defer c.inKernel(n).noteReader()
-	}
 	a, err := l.describe(c, n, kernelAsks)
 	switch {
 	case errors.Is(err, errRemoved): // a working directory or an open FIFO outlives its inode on the servers
-		s := l.fs.statOf(n, c.inKernel(n).show(n.Attr.Load()))
+		s := l.fs.statOf(n, k.Show(nil, n.Attr.Load()))
 		s.links = 0
 		return s, nil
 	case err != nil:
@@ -56,21 +52,21 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return nil, err
 	}
 	if fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
-		return k.answerStatter(false)
+		return toChild(k.AnswerStatter())
 	}
 	question := files.SizeAndTimes
-	if kernelAsks || fs.kernelJudges && (n.IsDir() || !n.open.empty()) && c.systemCall().ShowsNoStat() {
+	if kernelAsks || fs.kernelJudges && (n.IsDir() || n.kernel.IsOpen()) && c.systemCall().ShowsNoStat() {
 		question = files.SizeOnly
 	}
-	if question == files.SizeAndTimes && n.pages.Load().MayHaveStores() && n.Attr.Load().Stored == 0 && fs.inodes.RoleOf(c.from.Pid) == caller.Program {
-		_ = k.settlePages(caller.Unlocked) // or the first read would, and change the file under its reader. The stores' maker hears of a failure
+	if question == files.SizeAndTimes {
+		k.BeforeTimes()
 	}
 	if expected := fs.engine.Unseen(n.Ino); expected != nil {
 		answer, err := fs.engine.Stat(c, expected, question)
 		if err != nil {
 			return nil, err
 		}
-		return k.showAsOf(answer, expected), nil
+		return k.Show(answer, expected), nil
 	}
 	reply, err := c.getAttrFor(n, question)
 	// A question about the flag tells of a changed path by its answer, and any other getxattr checks for itself.
@@ -89,21 +85,20 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		newest = answer
 	}
 	if err == nil {
-		err = k.catchUpToShow(newest, kernelAsks)
+		answer, err = k.Described(answer, newest, kernelAsks)
 	}
-	if err == nil && !kernelAsks {
-		err = k.settleRights(newest)
-	}
-	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size
-		err = k.awaitResize()
-	}
-	switch {
-	case errors.Is(err, wire.Gone):
+	if errors.Is(err, wire.Gone) {
 		return nil, errRemoved
-	case err != nil:
-		return nil, err
 	}
-	return k.showAsOf(answer, newest), nil
+	return answer, err
+}
+
+// toChild is for the answer to one of the mount's own children.
+func toChild(a *wire.Attr, err error) (*wire.Attr, error) {
+	if err == kernelcache.ErrUnwanted {
+		return nil, errno(unix.EAGAIN)
+	}
+	return a, err
 }
 
 // getAttrFor leaves out a directory's times unless they are wanted. They rest on its entries, so the question would end any hold on those.
@@ -140,7 +135,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 		return stat{}, err
 	}
 	if l.fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
-		a, err := k.answerToucher()
+		a, err := toChild(k.AnswerToucher())
 		if err != nil {
 			return stat{}, err
 		}
@@ -148,12 +143,12 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 	}
 	f, _ := change.through.(*openFile)
 	var err error
-	switch beforeWrite := n.endsRemoval(change); {
+	switch beforeWrite := k.EndsRemoval(change.empty); {
 	case f != nil && change.Change == nil && f.mayUndoWrite(c, *change.Size):
 		if err := f.answerUndo(c, change); err != nil {
 			return stat{}, err
 		}
-		return k.truncated(f.Attr()), nil
+		return l.fs.statOf(n, k.Resized(f.Attr())), nil
 	case beforeWrite:
 		err = c.fs.locks.guardCaller(c)
 	case f == nil:
@@ -171,7 +166,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 		return l.truncate(c, f, change)
 	}
 	if attr := l.deferAttrs(c, n, change.Change); attr != nil {
-		return l.fs.statOf(n, k.impose(attr)), nil
+		return l.fs.statOf(n, k.Impose(attr)), nil
 	}
 	if err := l.savePagesBeforeChange(c, n); err != nil { // the engine sees to the written bytes
 		return stat{}, err
@@ -180,37 +175,26 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
-	k.growToShow(attr)
-	return k.truncated(k.show(attr)), nil
+	return l.fs.statOf(n, k.Changed(attr)), nil
 }
 
-// truncate drops no page. While the kernel truncates it writes none back, and would keep this call waiting.
 func (l liveChanges) truncate(c *call, f *openFile, change attrChange) (stat, error) {
-	n, k := c.node(), c.inKernel(c.node())
-	defer k.beginResize(true)()
-	if err := n.pages.Load().SaveBeforeResize(c); err != nil {
-		return stat{}, err
-	}
-	if f == nil {
-		change.Under = l.fs.locks.heldOver(c)
-	}
-	attr, err := l.sendAttrs(c, n, change.AttrUpdate)
-	if err == nil && f != nil && change.clearsSetID && f.MayBeSetID() {
-		err = f.clearSetID(c)
-		attr = f.Attr()
-	}
+	n := c.node()
+	attr, err := c.inKernel(n).Truncate(func() (*wire.Attr, error) {
+		if f == nil {
+			change.Under = l.fs.locks.heldOver(c)
+		}
+		attr, err := l.sendAttrs(c, n, change.AttrUpdate)
+		if err == nil && f != nil && change.clearsSetID && f.MayBeSetID() {
+			err = f.clearSetID(c)
+			attr = f.Attr()
+		}
+		return attr, err
+	})
 	if err != nil {
-		n.cache.Spoil() // the truncation may be saved all the same, and the kernel will keep its pages
 		return stat{}, err
 	}
-	return k.truncated(attr), nil
-}
-
-// truncated ends a change of attributes, whose size the kernel is sure to take.
-func (k kernelInode) truncated(a *wire.Attr) stat {
-	a = k.impose(a)
-	k.n.cache.Truncated(a.Size)
-	return k.c.fs.statOf(k.n, a)
+	return l.fs.statOf(n, attr), nil
 }
 
 func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire.Attr, error) {
@@ -241,8 +225,8 @@ func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire
 // must have the file open. FUSE does not say which descriptor a call came through, so that is
 // known only of the process that made the file, until any copy of its descriptor is closed.
 func (l liveChanges) deferAttrs(c *call, n *node, change *wire.AttrChange) *wire.Attr {
-	open := n.open.list()
-	if len(open) != 1 || n.pages.Load().MayHaveStores() || !c.thread().IsInProcessOf(open[0].maker.Load()) || c.fs.engine.CheckLocks(n.Ino) != nil {
+	open := n.opens()
+	if len(open) != 1 || n.kernel.MayHaveStores() || !c.thread().IsInProcessOf(open[0].maker.Load()) || c.fs.engine.CheckLocks(n.Ino) != nil {
 		return nil
 	}
 	return open[0].DeferAttrs(c, c.callerWithoutGroups(), change)

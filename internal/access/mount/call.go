@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -45,10 +46,9 @@ type call struct {
 	interrupted <-chan struct{}
 	lookedUp    string                      // the name, if it is a look-up
 	wantsSize   bool                        // of an extended attribute, and not its value
-	corrected   bool                        // it has sent the kernel a correction, which voids any size in its reply
-	replied     <-chan struct{}             // see Kernel.Replied, which may be asked only once
 	seen        atomic.Pointer[caller.Call] // by systemCall
-	lockChecks  []func() error              // see guard
+	cache       kernelcache.Call
+	lockChecks  []func() error // see guard
 
 	mu      sync.Mutex
 	waiting context.Context // nil until Done is asked for, or the call ends
@@ -73,9 +73,16 @@ var over = func() context.Context {
 func (fs *fileSystem) begin(c *call) *call {
 	fs.calls.Add(1)
 	kernelCalls.Inc()
-	c.fs = fs
+	return fs.adopt(c)
+}
+
+func (fs *fileSystem) adopt(c *call) *call {
+	c.fs, c.cache = fs, fs.cache.Call(c, c.unique, c.nodeID, c.from.Pid)
 	return c
 }
+
+// inKernel returns the call's one way to what the kernel keeps of a node.
+func (c *call) inKernel(n *node) kernelcache.Inode { return c.cache.Inode(&n.kernel) }
 
 // node returns the one that the request names, in the live tree.
 func (c *call) node() *node { return c.fs.node(c.nodeID) }
@@ -112,6 +119,9 @@ func (c *call) systemCall() caller.Call {
 	}
 	return *in
 }
+
+// SystemCall implements kernelcache.Request.
+func (c *call) SystemCall() caller.Call { return c.systemCall() }
 
 // Done implements context.Context.
 func (c *call) Done() <-chan struct{} {

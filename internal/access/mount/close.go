@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -20,17 +20,18 @@ import (
 // say which is the last. So each saves, as in NFS.
 func (f *openFile) flush(c *call, lockOwner uint64) error {
 	kind := leases.CloseReadOnly
-	if f.writable {
+	if f.Writable {
 		kind = leases.CloseWritable
 	}
 	earlier := c.barrier(f.node.Ino, kind, &f.losses)
+	k := c.inKernel(f.node)
 	var err error
-	if f.writable {
+	if f.Writable {
 		began := time.Now()
-		err = f.saveStores(c)
+		err = k.SaveStoresOf(&f.File)
 		err = cmp.Or(f.Flush(c), err)
 		c.fs.timeSave(f, began)
-		c.inKernel(f.node).catchUpSisters()
+		k.Saved()
 		c.fs.doubts.noteCurrent(c, f.node.Ino) // it may have been opened before a flagged description of it
 	}
 	err = cmp.Or(earlier.Wait(c), err)
@@ -39,23 +40,10 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 	if f.node.lockers.Load() > 0 {
 		c.fs.locks.refuseStores(c, f.node)
 		c.fs.locks.noteUnlock(f.node, lockOwner, false, ranges.Set{ranges.All})
-		err = cmp.Or(err, f.node.pages.Load().Settle(c))
+		err = cmp.Or(err, k.SettleKnownStores())
 		err = errors.Join(err, f.Unlock(c, lockOwner, false))
 	}
 	return err
-}
-
-// saveStores is for a close or an fsync. The kernel does not say through which open file a page was
-// mapped, so stores that cannot be saved are kept for as long as they may be another's.
-func (f *openFile) saveStores(c *call) error {
-	n := f.node
-	n.mapping.Lock()
-	alone := f.mappable && n.mappers == 1
-	n.mapping.Unlock()
-	if alone {
-		return n.pages.Load().SaveOrDrop(c)
-	}
-	return n.pages.Load().Save(c)
 }
 
 // sync is also msync. It saves all that this mount has written to the file, and shows
@@ -63,17 +51,17 @@ func (f *openFile) saveStores(c *call) error {
 func (f *openFile) sync(c *call) error {
 	defer c.fs.timeSave(f, time.Now())
 	earlier := c.barrier(f.node.Ino, leases.Sync, &f.losses)
-	err := f.saveStores(c)
+	k := c.inKernel(f.node)
+	err := k.SaveStoresOf(&f.File)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
-		f.catchUp(c)
-		c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
-		c.inKernel(f.node).catchUpSisters()
+		k.Refreshed(&f.File)
+		k.Saved()
 	}
 	return cmp.Or(earlier.Wait(c), err)
 }
 
 func (f *openFile) closing() {
-	f.releasing.Store(true)
+	f.Releasing.Store(true)
 	for _, l := range f.held.list() {
 		l.Release()
 	}
@@ -82,14 +70,10 @@ func (f *openFile) closing() {
 // release follows the last close and the last munmap. Nobody waits for it, so it
 // can only log a failure to save what was written through a mapping since.
 func (f *openFile) release(c *call) {
-	err := f.saveStores(c)
-	if f.node.cache.Paged() {
-		f.node.cache.Keep(f.version(c))
-	}
-	if err = cmp.Or(f.Release(c), err); err != nil {
+	if err := c.inKernel(f.node).Release(&f.File); err != nil {
 		c.fs.log.Warn("a closed file was not saved", "inode", f.node.Ino, "error", err)
 	}
-	c.fs.forgetOpen(f)
+	f.forget(c)
 }
 
 // saveBeforeChange saves all that this mount has written to a file, before its names or
@@ -105,7 +89,7 @@ func (l liveChanges) savePagesBeforeChange(c *call, n *node) error {
 	if err := c.guardFile(n.Ino); err != nil {
 		return err
 	}
-	return c.inKernel(n).savePages()
+	return c.inKernel(n).SaveStores()
 }
 
 // barrier is the changes that the call is to make safe, if the mount writes behind. An inode of the past is zero.
@@ -117,7 +101,7 @@ func (c *call) barrier(ino uint64, kind leases.BarrierKind, mark *leases.Mark) l
 // that has it, and notes where it is going. Many programs publish a file by renaming it
 // before they close it.
 func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *node, moves *[]func()) error {
-	if c.fs.writable.empty() && c.fs.locks.locked.empty() {
+	if c.fs.writable.Empty() && c.fs.locks.locked.Empty() {
 		return nil
 	}
 	found, err := c.lookupBeforeChange(dir, name)
@@ -128,7 +112,7 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 		return err
 	}
 	seen := map[*node]bool{}
-	for _, f := range c.fs.writable.list() {
+	for _, f := range c.fs.writable.List() {
 		n := f.node
 		isDir := found.Mode&unix.S_IFMT == unix.S_IFDIR
 		switch {
@@ -136,8 +120,8 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 		case n.Ino == found.Ino, isDir && n.IsBelow(found.Ino):
 			if n.Ino == found.Ino {
 				*moves = append(*moves, func() { n.Parent.Store(&toDir.Node) })
-			} else if !c.fs.awaitsWriteBack && n.Attr.Load().Nlink == 1 { // so this rename does not have its lock
-				c.inKernel(n).writeBack(caller.Locked)
+			} else if n.Attr.Load().Nlink == 1 { // so this rename does not have its lock
+				c.inKernel(n).AwaitHeldBack()
 			}
 			if err := cmp.Or(l.saveOrStartAgain(c, n), n.failedWriter()); err != nil {
 				return err
@@ -145,7 +129,7 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 		case isDir && n.Attr.Load().Nlink > 1:
 			// Another of its names may be there. But it may as well be a stranger's, so its
 			// failure is for its own close to report, and must not stop this rename.
-			if c.inKernel(n).savePages() == nil {
+			if c.inKernel(n).SaveStores() == nil {
 				_ = c.fs.engine.SaveBeforeChange(c, n.Ino)
 			}
 		}
@@ -173,34 +157,25 @@ func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir
 	return loss
 }
 
-// collectStores has the kernel write back what has been stored through mappings, for saveOpenFiles.
-func (fs *fileSystem) collectStores(collect func(nodePages, context.Context)) error {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	var collected sync.WaitGroup
-	asked := map[*node]bool{}
-	for _, f := range fs.writable.list() {
-		if n := f.node; !asked[n] && n.pages.Load().MayHaveStores() {
-			asked[n] = true
-			collected.Go(func() { collect(nodePages{fs, n}, ctx) })
-		}
+// collectStores has the kernel write back what has been stored through mappings, for saveOpenFiles, and perhaps drop the pages.
+func (fs *fileSystem) collectStores(drop bool) error {
+	var open []*kernelcache.Node
+	for _, f := range fs.writable.List() {
+		open = append(open, &f.node.kernel)
 	}
-	if !inTime(LastChangesTime, func() bool { collected.Wait(); return true }) {
-		return errors.New("the kernel did not write back mapped files in time, so stores to them may be lost")
-	}
-	return nil
+	return fs.cache.CollectStores(open, drop, LastChangesTime)
 }
 
 // saveOpenFiles is for the mount's end. It takes in the pages that the kernel wrote back at a munmap,
 // since the kernel drops the Release that would have saved them.
 func (fs *fileSystem) saveOpenFiles(ctx context.Context) error {
-	open := fs.writable.list()
+	open := fs.writable.List()
 	failures := make([]error, len(open))
 	var saves sync.WaitGroup
 	for i, f := range open {
 		saves.Go(func() {
-			if err := errors.Join(f.node.pages.Load().Save(ctx), fs.engine.SaveBeforeChange(ctx, f.node.Ino)); err != nil {
-				failures[i] = fmt.Errorf("%q (inode %d) was not saved: %w", f.node.lastName(), f.node.Ino, err)
+			if err := errors.Join(f.node.kernel.SaveKnownStores(ctx), fs.engine.SaveBeforeChange(ctx, f.node.Ino)); err != nil {
+				failures[i] = fmt.Errorf("%q (inode %d) was not saved: %w", f.node.LastName(), f.node.Ino, err)
 			}
 		})
 	}
@@ -211,8 +186,8 @@ func (fs *fileSystem) saveOpenFiles(ctx context.Context) error {
 // failedWriter fails while the file is open to one whose bytes have been dropped. A close may have said
 // so, but that may have been a child's, and a new name would publish half a file.
 func (n *node) failedWriter() error {
-	for _, f := range n.open.list() {
-		if err := f.Failure(); err != nil && !f.releasing.Load() {
+	for _, f := range n.opens() {
+		if err := f.Failure(); err != nil && !f.Releasing.Load() {
 			return err
 		}
 	}
@@ -247,7 +222,7 @@ func (t *lockTable) guardName(c *call, dir *node, name string) error {
 }
 
 func (t *lockTable) checkLocksAt(c *call, dir *node, name string) error {
-	for _, f := range t.locked.list() {
+	for _, f := range t.locked.List() {
 		if c.fs.engine.CheckLocks(f.node.Ino) == nil {
 			continue
 		}

@@ -15,7 +15,7 @@ type commandGuards struct{ liveChanges }
 
 // call returns one that the kernel knows nothing of. It ends with ctx.
 func (g commandGuards) call(ctx context.Context, from agent.Process) *call {
-	return &call{fs: g.fs, from: origin{Uid: from.UID, Gid: from.GID, Pid: from.PID}, waiting: ctx}
+	return g.fs.adopt(&call{from: origin{Uid: from.UID, Gid: from.GID, Pid: from.PID}, waiting: ctx})
 }
 
 func (g commandGuards) LocksOver(ctx context.Context, from agent.Process) files.Guards {
@@ -24,14 +24,12 @@ func (g commandGuards) LocksOver(ctx context.Context, from agent.Process) files.
 
 func (g commandGuards) BeforeRead(ctx context.Context, from agent.Process, ino uint64) error {
 	c := g.call(ctx, from)
-	return g.eachWritable(ino, func(n *node) error { return c.inKernel(n).settlePages(caller.Unlocked) })
+	return g.eachWritable(ino, func(n *node) error { return c.inKernel(n).SettleStores(caller.Unlocked) })
 }
 
 func (g commandGuards) HasStores(ctx context.Context, from agent.Process, ino uint64) (some bool) {
 	_ = g.eachWritable(ino, func(n *node) error {
-		stored := n.pages.Load().WatchStores()
-		g.call(ctx, from).inKernel(n).writeBack(caller.Unlocked)
-		some = some || stored()
+		some = g.call(ctx, from).inKernel(n).HasStores() || some
 		return nil
 	})
 	return some
@@ -74,7 +72,7 @@ func (g commandGuards) saveFile(c *call, file *wire.Ref) error {
 	if err := c.guardFile(file.GetIno()); err != nil {
 		return err
 	}
-	if err := g.eachWritable(file.GetIno(), func(n *node) error { return c.inKernel(n).savePages() }); err != nil {
+	if err := g.eachWritable(file.GetIno(), func(n *node) error { return c.inKernel(n).SaveStores() }); err != nil {
 		return err
 	}
 	return g.fs.engine.SaveBeforeChange(c, file.GetIno())
@@ -85,7 +83,7 @@ func (g commandGuards) eachWritable(ino uint64, visit func(*node) error) error {
 	if _, open := g.fs.engine.OpenGeneration(ino); !open {
 		return nil
 	}
-	for _, f := range g.fs.writable.list() {
+	for _, f := range g.fs.writable.List() {
 		if f.node.Ino != ino {
 			continue
 		}

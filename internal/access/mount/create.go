@@ -65,8 +65,8 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 		}
 	}
 	n := l.named(c, name, attr)
-	n.foundBy(dir, name)
-	s := fs.statOf(n, c.inKernel(n).tell(attr))
+	n.FoundBy(&dir.Node, name)
+	s := fs.statOf(n, c.inKernel(n).Made(attr))
 	if !opens { // or else the OPEN notes it
 		fs.doubts.noteCurrent(c, n.Ino)
 	}

@@ -56,10 +56,7 @@ func (l *live) openDir(c *call) (listing, error) {
 	s.losses = fs.router.Leases().Losses().Mark()
 	s.note(stale || reply.Stale)
 	fs.untold.take(c.from.Pid) // the stream has it
-	if n.Streams.Add(1) == 1 {
-		n.lister.Store(c.from.Pid)
-	}
-	c.inKernel(n).dropACLs()
+	c.inKernel(n).OpenedDir(n.Streams.Add(1) == 1)
 	return s, nil
 }
 

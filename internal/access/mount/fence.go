@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 )
 
@@ -37,7 +38,7 @@ func (fs *fileSystem) fenceOf(n *node) files.Fence {
 		fs.fences.waiting.Store(f, nil)
 		defer fs.fences.waiting.Delete(f)
 
-		ended, err := fs.inodes.Touch(ctx, findersName(n.ID))
+		ended, err := fs.inodes.Touch(ctx, kernelcache.FindersName(n.ID))
 		if err != nil {
 			fs.log.Warn("the end of an appended record cannot be found", "inode", n.Ino, "error", err)
 			return

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/agent"
@@ -45,11 +45,7 @@ type fileSystem struct {
 
 	// Set before the first request.
 	kernel     Kernel
-	direct     bool // the kernel keeps a write past the page cache in order with stores to its pages
 	seeSyscall bool // it is safe to ask which system call a caller is in
-	// unlocksWritten says that whole pages are not locked while they are written through the cache.
-	awaitsWriteBack bool // a page counts as being written back until the mount has answered
-	unlocksWritten  bool
 
 	nodes    *nodes.Table
 	names    namer
@@ -58,16 +54,13 @@ type fileSystem struct {
 	doubts   doubtTable
 	rights   rightsChecker
 	locks    lockTable
-	writable fileSet
-	mapped   mappedNodes
+	writable nodes.Set[*openFile]
+	cache    *kernelcache.Mount
 	fences   fences
 	saves    stages.Log
 
-	calls    atomic.Int64   // in progress
-	stopping atomic.Bool    // they are to give up
-	dropping sync.WaitGroup // see dropWritten and shrink
-	leaving  sync.Map       // of *leavingName
-	drops    chan struct{}  // has one for each of maxDrops that is under way
+	calls    atomic.Int64 // in progress
+	stopping atomic.Bool  // they are to give up
 }
 
 func newFileSystem(o Options, machine Machine) *fileSystem {
@@ -83,13 +76,16 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		log:          o.Log,
 		allowUnseen:  o.AllowUnseen,
 		kernelJudges: o.DefaultPermissions,
-		direct:       !o.OldKernel,
 		nodes:        nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
 		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}, nodes.Retries[slowRename]{Now: time.Now}},
 		doubts:       doubtTable{byReader: map[reader]*doubts{}},
 		rights:       rightsChecker{o.Protected, o.AllowOther && o.IDs.TellsUsersApart()},
-		drops:        make(chan struct{}, maxDrops),
 	}
+	fs.cache = kernelcache.New(kernelcache.Options{
+		Engine: o.Engine, Epoch: o.Router.Epoch, IDs: o.IDs, Machine: machine, Nodes: fs.nodes, StIno: fs.stIno,
+		KernelJudges: o.DefaultPermissions,
+	})
+	fs.cache.UseDirectIO(!o.OldKernel)
 	fs.node(wire.RootIno).stalePaths.ofAll = o.toRoot
 	return fs
 }
@@ -98,8 +94,8 @@ func (fs *fileSystem) node(id uint64) *node { return whole(fs.nodes.Get(id)) }
 
 // statOf shows a node of the live tree with some attributes.
 func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
-	s := stat{Attr: a, node: n.ID, stIno: fs.stIno(a.Ino), links: a.Nlink}
-	if n.pages.Load().MayHaveStores() { // tar takes a file with no blocks for one hole, and reads nothing
+	s := stat{Attr: a, node: n.ID, stIno: fs.stIno(a.Ino), links: a.Nlink, terms: kernelcache.Live.Terms()}
+	if n.kernel.MayHaveStores() { // tar takes a file with no blocks for one hole, and reads nothing
 		s.mapped = a.Size
 	}
 	return s
@@ -107,15 +103,12 @@ func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
 
 // adapt learns what the kernel can do.
 func (fs *fileSystem) adapt(kernel Kernel) {
-	settings := kernel.Settings()
 	fs.kernel = kernel
 	fs.router.Leases().FindInodesWith(fs.nodes.IsBelow)
 	fs.router.Leases().WatchJobsWith(fs.jobHasEnded)
-	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	fs.cache.Attach(kernel)
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
-	fs.seeSyscall = settings.SupportsVersion(7, 33)
-	fs.unlocksWritten = settings.SupportsVersion(7, 34)               // Linux 5.14
-	fs.awaitsWriteBack = fs.direct && settings.SupportsVersion(7, 44) // Linux 6.16
+	fs.seeSyscall = kernel.Settings().SupportsVersion(7, 33)
 }
 
 // jobHasEnded is asked when another job's fsync would open the directories in which this one has lost a change.

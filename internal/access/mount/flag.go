@@ -162,14 +162,14 @@ func (u *untoldFlags) takeUntoldFlag(c *call, in caller.Call, a *wire.Attr) (mea
 //  2. A stale server answers the reader's fstat. Its reads need no server, and give the old bytes.
 //  3. The cut heals. The reader asks for its descriptor's flag, and a current server's answer makes that 0.
 func (n *node) noteStaleStat() {
-	for _, f := range n.open.list() {
+	for _, f := range n.opens() {
 		f.staleStat.Store(true)
 	}
 }
 
 // hadStaleStat reports whether a descriptor that noteStaleStat has flagged is still open.
 func (n *node) hadStaleStat() bool {
-	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.staleStat.Load() && !f.releasing.Load() })
+	return slices.ContainsFunc(n.opens(), func(f *openFile) bool { return f.staleStat.Load() && !f.Releasing.Load() })
 }
 
 // cameByStalePath reports whether the path of a call led to its node by a step that is not known to hold.

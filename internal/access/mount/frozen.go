@@ -59,10 +59,10 @@ func (f *frozenFlag) opened(c *call, handle *files.Handle, size uint64) *frozenF
 }
 
 func (f *frozenFile) read(c *call, t transfer, into []byte) (int, error) {
-	if t.offset >= f.size { // a version that was empty is read through a handle on its present contents
+	if t.Offset >= f.size { // a version that was empty is read through a handle on its present contents
 		return 0, nil
 	}
-	read, err := f.handle.ReadAt(c, into, int64(t.offset))
+	read, err := f.handle.ReadAt(c, into, int64(t.Offset))
 	return read, files.BeyondReach(err, f.stale)
 }
 

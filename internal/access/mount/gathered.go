@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
 // The kernel cuts a write after 256 pages, and each part of a writev takes at least one. Through the page cache
@@ -32,13 +33,13 @@ type gatheredRecord struct {
 // append is one request of an append. The kernel sends one at a time for a file.
 func (f *openFile) append(c *call, t transfer, data []byte) (err error) {
 	length, record, seen := uint64(len(data)), data, true
-	next := gatheredRecord{thread: c.from.Pid, offset: t.offset + length}
+	next := gatheredRecord{thread: c.from.Pid, offset: t.Offset + length}
 	switch last := f.gathered.Swap(nil); {
-	case last == nil || last.thread != c.from.Pid || last.offset != t.offset || last.left < length:
+	case last == nil || last.thread != c.from.Pid || last.offset != t.Offset || last.left < length:
 		var parts []ranges.Range
-		parts, seen = cutParts(c, data, t.cached)
+		parts, seen = cutParts(c, data, t.Cached)
 		var whole []byte
-		if whole, next.left = gather(c, t.offset, data, parts, t.cached); whole != nil {
+		if whole, next.left = gather(c, t.Offset, data, parts, t.Cached); whole != nil {
 			record, next.rest = whole, whole[length:]
 		}
 	case bytes.HasPrefix(last.rest, data):
@@ -90,7 +91,7 @@ func gather(c *call, offset uint64, first []byte, parts []ranges.Range, cached b
 	c.stepAside()
 	whole := make([]byte, length)
 	take := func() bool { return threads.Memory(tid, whole, parts...) }
-	if threads.MayWriteTo(tid, offset+length) && (cached && inTime(gatherWithin, take) || !cached && take()) && bytes.HasPrefix(whole, first) {
+	if threads.MayWriteTo(tid, offset+length) && (cached && wait.InTime(gatherWithin, take) || !cached && take()) && bytes.HasPrefix(whole, first) {
 		record = whole
 	}
 	return record, left

@@ -83,7 +83,7 @@ func (h *handlers) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse
 	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	s, err := tree.stat(c, in.Flags()&fuse.FUSE_GETATTR_FH != 0) // a program's fstat names no descriptor
-	return h.status(fillAttr(&out.Attr, c, s, err))
+	return h.status(fillAttrOut(out, c, s, err))
 }
 
 func (h *handlers) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -97,7 +97,7 @@ func (h *handlers) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse
 		change.through = h.file(id)
 	}
 	s, err := tree.changes().setAttr(c, change)
-	return h.status(fillAttr(&out.Attr, c, s, err))
+	return h.status(fillAttrOut(out, c, s, err))
 }
 
 func (h *handlers) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {

@@ -53,16 +53,16 @@ func (h *handlers) onFile(cancel <-chan struct{}, in *fuse.InHeader, id uint64, 
 func (h *handlers) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	f, how, err := tree.open(c, in.Flags)
+	f, terms, err := tree.open(c, in.Flags)
 	if err == nil {
-		out.Fh, out.OpenFlags = h.files.add(f), how.flags()
+		out.Fh, out.OpenFlags = h.files.add(f), terms.OpenFlags
 	}
 	return h.status(err)
 }
 
 func (h *handlers) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	t, patience := transfer{offset: in.Offset, flags: in.Flags, cached: in.ReadFlags&fuse.READ_LOCKOWNER == 0}, untilCtrlC
-	if t.cached {
+	t, patience := transfer{Offset: in.Offset, Flags: in.Flags, Cached: in.ReadFlags&fuse.READ_LOCKOWNER == 0}, untilCtrlC
+	if t.Cached {
 		patience = untilCtrlCInRead
 	}
 	var n int
@@ -78,8 +78,8 @@ func (h *handlers) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fu
 
 func (h *handlers) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	t := transfer{
-		offset: in.Offset, flags: in.Flags, cached: in.WriteFlags&fuse.WRITE_LOCKOWNER == 0,
-		writeBack: in.WriteFlags&fuse.WRITE_CACHE != 0, clearsSetID: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
+		Offset: in.Offset, Flags: in.Flags, Cached: in.WriteFlags&fuse.WRITE_LOCKOWNER == 0,
+		WriteBack: in.WriteFlags&fuse.WRITE_CACHE != 0, ClearsSetID: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
 	}
 	if status := h.onFile(cancel, &in.InHeader, in.Fh, untilKilled, func(c *call, f file) error { return f.write(c, t, data) }); !status.Ok() {
 		return 0, status

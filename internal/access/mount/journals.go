@@ -22,10 +22,10 @@ const commitsWithin = 10 * time.Second
 
 // note is for a close. A child closes its copies of descriptors too, but has neither opened nor written them.
 func (j *closedJournals) note(f *openFile, thread uint32) {
-	if f.writable && f.opener == thread { // a rollback opens it for writing too
+	if f.Writable && f.Opener == thread { // a rollback opens it for writing too
 		f.node.writtenBy.Store(thread)
 	}
-	if thread != 0 && f.node.writtenBy.Load() == thread && strings.HasSuffix(f.node.lastName(), "-journal") {
+	if thread != 0 && f.node.writtenBy.Load() == thread && strings.HasSuffix(f.node.LastName(), "-journal") {
 		j[thread%uint32(len(j))].Store(&closedJournal{thread, f.node, time.Now()})
 	}
 }

@@ -118,7 +118,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	held := f.node.lockers.Load() > 0
 	if !f.locked.Swap(true) {
 		f.node.lockers.Add(1)
-		c.fs.locks.locked.add(f)
+		c.fs.locks.locked.Add(f)
 	}
 	if lock.Kind != wire.Lock_EXCLUSIVE {
 		c.fs.locks.refuseStores(c, f.node)
@@ -126,10 +126,11 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	if lock.Kind == wire.Lock_UNLOCK || lock.Kind == wire.Lock_SHARED && lock.Flock {
 		c.fs.locks.noteUnlock(f.node, lock.Owner, lock.Flock, locks.RangeOf(lock))
 	}
+	k := c.inKernel(f.node)
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
-		unsaved = c.inKernel(f.node).settlePages(caller.Locked) // Lock tells the holder of an exclusive lock of what is dropped
-		c.inKernel(f.node).catchUpSisters()
+		unsaved = k.SettleStores(caller.Locked) // Lock tells the holder of an exclusive lock of what is dropped
+		k.Saved()
 	}
 	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().LocksOpenFile() }}
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
@@ -139,7 +140,6 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 		c.fs.locks.noteUnlock(f.node, lock.Owner, lock.Flock, locks.RangeOf(lock))
 	}
 	f.noteLock(c, lock)
-	f.catchUp(c)
-	c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
+	k.Refreshed(&f.File)
 	return f.coverDatabase(c, lock)
 }

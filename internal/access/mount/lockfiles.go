@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
@@ -50,7 +51,7 @@ type process struct {
 
 // A lockTable has the open files through which a lock has been asked for.
 type lockTable struct {
-	locked fileSet
+	locked nodes.Set[*openFile]
 	taken  atomic.Uint64 // how many lockFiles there have been
 	waits  atomic.Uint64 // how many there have been
 	notes  *lockNotes
@@ -103,7 +104,7 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 
 // noteUnlock comes before an owner gives up or weakens a range, which it may have locked through another descriptor.
 func (t *lockTable) noteUnlock(n *node, owner uint64, flock bool, span ranges.Set) {
-	for _, f := range n.open.list() {
+	for _, f := range n.opens() {
 		t.letGo(f, func(l *lockFile) bool {
 			if l.owner == owner && l.flock == flock {
 				l.spans = l.spans.Without(span)
@@ -136,14 +137,14 @@ func (t *lockTable) letGo(f *openFile, isOver func(*lockFile) bool) {
 // refuseStores comes before a node's lock may be let go. If that has been lost, the stores that
 // are still in the kernel's pages are written back, and so refused, while it counts.
 func (t *lockTable) refuseStores(c *call, locked *node) {
-	for _, holder := range locked.open.list() {
+	for _, holder := range locked.opens() {
 		for _, l := range holder.held.list() {
 			if !l.Lost() {
 				continue
 			}
-			for _, f := range c.fs.writable.list() {
+			for _, f := range c.fs.writable.List() {
 				if l.mayCoverStores(c, f, openerOf(c, f)) {
-					c.inKernel(f.node).writeBack(caller.Locked)
+					c.inKernel(f.node).WriteBack(caller.Locked)
 				}
 			}
 		}
@@ -152,7 +153,7 @@ func (t *lockTable) refuseStores(c *call, locked *node) {
 
 // lockFiles returns those of the mount's that are wanted.
 func (t *lockTable) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
-	for _, f := range t.locked.list() {
+	for _, f := range t.locked.List() {
 		for _, l := range f.held.list() {
 			if wanted(l.Guard) {
 				found = append(found, l)
@@ -198,7 +199,7 @@ func (t *lockTable) locksOverStores(c *call, n *node) (over files.Guards) {
 	if len(held) == 0 {
 		return nil
 	}
-	for _, f := range n.open.list() {
+	for _, f := range n.opens() {
 		opener := openerOf(c, f)
 		for _, l := range held {
 			if !slices.Contains(over, l.Guard) && l.mayCoverStores(c, f, opener) {
@@ -217,8 +218,8 @@ func openerOf(c *call, f *openFile) func() []*ancestor {
 // mayCoverStores goes by who opened the file, since a mapping is inherited, needs no descriptor, and outlasts a change of user.
 // It spares other jobs' files a lock on a part, which any database's user may have.
 func (l *lockFile) mayCoverStores(c *call, f *openFile, opener func() []*ancestor) bool {
-	switch sameUser := f.uid == l.uid || f.opener == 0; {
-	case !f.mappable:
+	switch sameUser := f.uid == l.uid || f.Opener == 0; {
+	case !f.Mappable:
 		return false
 	case slices.Contains(l.takers, f.process):
 		return true
@@ -273,7 +274,7 @@ func (l *lockFile) isOpenIn(p *ancestor) bool {
 
 // guardCaller refuses a change whose caller works under a lock that has been lost.
 func (t *lockTable) guardCaller(c *call) error {
-	if err := t.notes.check(c); err != nil || t.locked.empty() {
+	if err := t.notes.check(c); err != nil || t.locked.Empty() {
 		return err
 	}
 	return c.guard(func() error { return t.locksOver(c, (*files.Guard).Lost).Check() })
@@ -297,7 +298,7 @@ type writerSeen struct {
 // guardWriter binds a file to the locks that its writer works under, as it may have been opened before they
 // were taken. Looking at processes is slow, so that is done only for a new writer, or after a new lock.
 func (f *openFile) guardWriter(c *call) error {
-	if c.fs.locks.locked.empty() {
+	if c.fs.locks.locked.Empty() {
 		return nil
 	}
 	now := writerSeen{c.from.Pid, c.fs.locks.taken.Load()}

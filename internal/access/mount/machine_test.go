@@ -188,7 +188,7 @@ func (n fakeInode) Again() caller.Inode { return n }
 // Rights are those of the last reply, as this kernel ignores none.
 func (n fakeInode) Rights() caller.Rights {
 	fs := n.fs.(*handlers).fs
-	return fs.judgedOf(fs.node(n.node).rightsShown.Load())
+	return fs.cache.RightsShown(&fs.node(n.node).kernel)
 }
 
 func (n fakeInode) Stat(caller.Role) (wait func() error, err error) {

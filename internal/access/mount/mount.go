@@ -3,8 +3,8 @@
 // permissions; docs/posix.md says what programs can rely on.
 //
 // Package device carries requests. The handlers turn each into a call on a vfs: the live tree, or the past.
-// The live tree's rules are in package nodes, for names, and package pagecache, for sizes and pages.
-// Package caller says who is asking.
+// The live tree's rules for names are in package nodes. Package kernelcache alone decides what the kernel
+// may keep, and keeps that right. Package caller says who is asking.
 //
 // Invariants:
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
@@ -49,8 +49,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/device"
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/monitor"
-	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -172,7 +173,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-served:
 	case <-ctx.Done():
 		o.Router.Leases().Suspend() // for good: programs that are in the mount can use it until the process ends
-		err = fs.collectStores(nodePages.WriteBack)
+		err = fs.collectStores(false)
 		if machine.IsInPlace() {
 			err = errors.Join(err, Detach(dir))
 		}
@@ -182,7 +183,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 				err = errors.Join(err, errors.New("some calls were still in progress, so what they wrote may be lost"))
 			}
 			// With no page left to store to, a program gets SIGBUS, and cannot take a store for done.
-			err = errors.Join(err, fs.collectStores(func(p nodePages, _ context.Context) { p.Drop(ranges.All) }))
+			err = errors.Join(err, fs.collectStores(true))
 		}
 	}
 	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)
@@ -216,22 +217,17 @@ func kernelOptions(o Options) *fuse.MountOptions {
 		MaxWrite:      maxTransfer,
 		MaxBackground: maxBackground,
 		EnableLocks:   true,
-		// With time-outs of zero the kernel would look each entry up again anyway.
-		DisableReadDirPlus: true,
-		// Links are not cached, so that the mount can refuse to have one followed.
-		EnableSymlinkCaching: false,
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
-			fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA,
-		Debug:                o.Debug,
-		Logger:               slog.NewLogLogger(o.Log.Handler(), slog.LevelInfo),
+			fuse.CAP_HANDLE_KILLPRIV_V2,
+		Debug:  o.Debug,
+		Logger: slog.NewLogLogger(o.Log.Handler(), slog.LevelInfo),
 		// A bug fails its own call, and the mount goes on.
 		PanicHandler: func(cause any) fuse.Status {
 			o.Log.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
 			return fuse.EIO
 		},
 	}
+	kernelcache.Negotiate(options)
 	// This makes the kernel check permissions itself. Without it ACLs pass as attributes.
 	if o.DefaultPermissions {
 		options.ExtraCapabilities |= fuse.CAP_POSIX_ACL
@@ -251,7 +247,7 @@ func mountPoint(dir string) (string, error) {
 		dir = filepath.Join(parent, filepath.Base(dir))
 	}
 	if caller.MountType(dir) == "fuse."+subtype {
-		dead := inTime(drainTime, func() bool {
+		dead := wait.InTime(drainTime, func() bool {
 			err := unix.Statfs(dir, new(unix.Statfs_t))
 			return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 		})
@@ -280,16 +276,3 @@ func Detach(dir string) error { return device.Detach(dir) }
 
 // Unmount is umount(2). With force it fails the calls in progress, and if lazy it leaves those who use the mount to finish.
 func Unmount(dir string, force, lazy bool) error { return device.Unmount(dir, force, lazy) }
-
-// inTime returns the answer to a question that the kernel may sit on, or false
-// if none comes in time. The question's goroutine ends when the kernel lets it.
-func inTime(limit time.Duration, question func() bool) bool {
-	answer := make(chan bool, 1)
-	go func() { answer <- question() }()
-	select {
-	case yes := <-answer:
-		return yes
-	case <-time.After(limit):
-		return false
-	}
-}

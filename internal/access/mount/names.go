@@ -65,19 +65,19 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	}
 	n := fs.names.found(c, seen, attr, stale)
 	c.noteHeldByName(n)
-	c.inKernel(n).growToShow(attr)
-	if err := c.inKernel(n).foundAt(dir, name).settleRights(attr); err != nil {
+	shown, err := c.inKernel(n).LookedUp(&dir.Node, name, attr)
+	if err != nil {
 		l.forget(n.ID, 1)
 		return stat{}, err
 	}
-	s := fs.statOf(n, c.inKernel(n).show(attr))
+	s := fs.statOf(n, shown)
 	s.standIn = n.StandsInAs()
 	if made := n.takeMade(c.from.Pid); made != nil {
 		made.Abandon()
 	}
 	n.plantedFor.set(c.from.Uid, planted)
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
-		n.foundBy(dir, name)
+		n.FoundBy(&dir.Node, name)
 		dir.linked.note(name, n, attr)
 	}
 	if stale {
@@ -131,7 +131,7 @@ func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, er
 	}
 	n := l.named(c, name, reply.Attr)
 	c.fs.doubts.noteCurrent(c, n.Ino)
-	return l.fs.statOf(n, c.inKernel(n).tell(reply.Attr)), nil
+	return l.fs.statOf(n, c.inKernel(n).Made(reply.Attr)), nil
 }
 
 func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
@@ -151,9 +151,8 @@ func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 	if err != nil {
 		return stat{}, inDir(err)
 	}
-	k := c.inKernel(l.named(c, name, reply.Attr))
-	k.growToShow(reply.Attr)
-	return l.fs.statOf(k.n, k.impose(k.show(reply.Attr))), nil
+	n := l.named(c, name, reply.Attr)
+	return l.fs.statOf(n, c.inKernel(n).Linked(reply.Attr)), nil
 }
 
 func (l liveChanges) remove(c *call, name string, isDir bool) error {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/history"
@@ -208,19 +209,19 @@ func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error
 func (s *pastStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
 func (s *pastStream) release()           {}
 
-func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
+func (p *past) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, error) {
 	n, flags := p.nodes.get(c.nodeID), openFlags(kernelFlags)
 	if flags.Write {
-		return nil, caching{}, errReadOnly
+		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	handle, err := n.open(c, flags)
 	if errors.Is(err, wire.Gone) {
 		p.recent.clear()
 	}
 	if err != nil {
-		return nil, caching{}, err
+		return nil, kernelcache.Terms{}, err
 	}
-	return n.opened(c, handle, n.Attr.Size), caching{}, nil
+	return n.opened(c, handle, n.Attr.Size), kernelcache.Past.Terms(), nil
 }
 
 // open fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.

@@ -21,7 +21,7 @@ func (fs *fileSystem) answerQuestion(ctx context.Context, filesOpened []uint64) 
 	unfinished = slices.Clone(filesOpened)
 	for i, ino := range filesOpened {
 		showing.Go(func() {
-			mappable := slices.DeleteFunc(fs.writable.list(), func(f *openFile) bool { return f.node.Ino != ino || !f.mappable })
+			mappable := slices.DeleteFunc(fs.writable.List(), func(f *openFile) bool { return f.node.Ino != ino || !f.Mappable })
 			if fs.awaitReleases(limited, mappable); limited.Err() == nil {
 				unfinished[i] = 0
 			}
@@ -35,7 +35,7 @@ func (fs *fileSystem) answerQuestion(ctx context.Context, filesOpened []uint64) 
 
 // releaseClosed returns once the locks of the files that have been closed are gone.
 func (fs *fileSystem) releaseClosed(ctx context.Context) {
-	fs.awaitReleases(ctx, fs.locks.locked.list())
+	fs.awaitReleases(ctx, fs.locks.locked.List())
 }
 
 // awaitReleases returns once those of some open files that the kernel has let go of have been saved and unlocked.
@@ -47,7 +47,7 @@ func (fs *fileSystem) awaitReleases(ctx context.Context, open []*openFile) {
 		}
 	}
 	for _, f := range open {
-		if f.releasing.Load() {
+		if f.Releasing.Load() {
 			select {
 			case <-f.released:
 			case <-ctx.Done():

@@ -74,7 +74,7 @@ func (m *namer) lookUpAgain(c *call, dir *node, name string, found *wire.Attr) *
 // The kernel does that only once, so a last try follows the name by itself, and may change another file than the node's.
 func (m *namer) changeByName(c *call, n *node, send func(file *wire.Ref, byName bool, last *wire.LastName) error) error {
 	seen := m.sightings.Last(c.from.Pid)
-	byName := (seen.Node == n.ID || c.from.Pid == 0) && (n.open.empty() || c.systemCall().ChangesAttrsOfPath())
+	byName := (seen.Node == n.ID || c.from.Pid == 0) && (!n.kernel.IsOpen() || c.systemCall().ChangesAttrsOfPath())
 	named := byName && c.from.Pid != 0
 	isLast := named && m.isLastTryToChange(c)
 	follows := isLast && c.systemCall().ChangesAttrsOfPath()

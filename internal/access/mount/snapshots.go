@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/leases"
@@ -70,7 +71,7 @@ func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.
 
 // statOf shows one link for the list, which tells find not to count on that number.
 func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
-	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink}
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: kernelcache.Snapshot.Terms()}
 	if n.isList() {
 		shown.links = 1
 	}
@@ -161,10 +162,10 @@ func (s *snapshots) listXattr(c *call) ([][]byte, error) {
 	return nil, nil
 }
 
-func (s *snapshots) open(c *call, kernelFlags uint32) (file, caching, error) {
+func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, error) {
 	n, flags := s.nodes.get(c.nodeID), openFlags(kernelFlags)
 	if flags.Write || kernelFlags&unix.O_TRUNC != 0 {
-		return nil, caching{}, errReadOnly
+		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	a := n.found.Load()
 	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Stale: n.stale.Load()})
@@ -176,9 +177,9 @@ func (s *snapshots) open(c *call, kernelFlags uint32) (file, caching, error) {
 		s.recent.clear()
 	}
 	if err != nil {
-		return nil, caching{}, err
+		return nil, kernelcache.Terms{}, err
 	}
-	return n.opened(c, handle, a.Size), caching{keepPages: true}, nil
+	return n.opened(c, handle, a.Size), kernelcache.Snapshot.Terms(), nil
 }
 
 // A snapshotStream is an open directory of a snapshot, which is listed a page at a time.

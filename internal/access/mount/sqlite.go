@@ -14,21 +14,21 @@ import (
 
 // coverDatabase follows a lock that has been given.
 func (f *openFile) coverDatabase(c *call, lock *wire.Lock) error {
-	index := f.node.lastName()
+	index := f.node.LastName()
 	if !lock.OpensWALIndex(index) {
 		return nil
 	}
 	database, guard := strings.TrimSuffix(index, wire.WALIndexSuffix), f.Guard(lock.Owner, false, false)
-	for _, other := range slices.Concat(c.fs.writable.list(), c.fs.locks.locked.list()) {
-		name, dir := other.node.lastName(), other.node.nameIn.Load()
-		if name != database && name != database+"-wal" || dir == nil || dir.Ino != f.node.nameIn.Load().Ino || other.releasing.Load() {
+	for _, other := range slices.Concat(c.fs.writable.List(), c.fs.locks.locked.List()) {
+		name, dir := other.node.LastName(), other.node.NameIn.Load()
+		if name != database && name != database+"-wal" || dir == nil || dir.Ino != f.node.NameIn.Load().Ino || other.Releasing.Load() {
 			continue
 		}
 		if err := other.Refresh(c); err != nil {
 			return err
 		}
-		other.catchUp(c)
-		if other.writable && other.uid == f.uid && guard != nil {
+		c.inKernel(other.node).CatchUp(&other.File)
+		if other.Writable && other.uid == f.uid && guard != nil {
 			other.WorkUnder(files.Guards{guard})
 		}
 	}

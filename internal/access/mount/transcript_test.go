@@ -413,7 +413,7 @@ func (s *transcript) run(words []string) (said any) {
 
 func (s *transcript) useDirectIO(direct bool) {
 	for _, m := range s.mounts {
-		m.fs.(*handlers).fs.direct = direct
+		m.fs.(*handlers).fs.cache.UseDirectIO(direct)
 	}
 }
 

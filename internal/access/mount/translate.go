@@ -17,9 +17,17 @@ const (
 	nanosPerSecond    = 1_000_000_000
 )
 
-// fillEntry is fillAttr for a reply that hands the kernel a reference. Every time-out stays zero.
+// fillEntry is fillAttr for a reply that hands the kernel a reference.
 func fillEntry(out *fuse.EntryOut, c *call, s stat, err error) error {
 	out.NodeId = s.node
+	out.SetEntryTimeout(s.terms.Name)
+	out.SetAttrTimeout(s.terms.Attrs)
+	return fillAttr(&out.Attr, c, s, err)
+}
+
+// fillAttrOut is fillAttr for a reply that has only attributes.
+func fillAttrOut(out *fuse.AttrOut, c *call, s stat, err error) error {
+	out.SetTimeout(s.terms.Attrs)
 	return fillAttr(&out.Attr, c, s, err)
 }
 
@@ -118,17 +126,4 @@ func lockOf(in *fuse.LkIn) *wire.Lock {
 		lock.Kind = wire.Lock_EXCLUSIVE
 	}
 	return lock
-}
-
-func (c caching) flags() (flags uint32) {
-	if c.keepPages {
-		flags |= fuse.FOPEN_KEEP_CACHE
-	}
-	if c.direct {
-		flags |= fuse.FOPEN_DIRECT_IO
-	}
-	if c.noFlush {
-		flags |= fuse.FOPEN_NOFLUSH
-	}
-	return flags
 }

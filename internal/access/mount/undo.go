@@ -20,9 +20,9 @@ var errNoTouch = wire.Errorf(wire.Unknown, "the caller may no longer write the f
 
 // mayUndoWrite reports whether a plain truncation through the file may be an undo.
 func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
-	suspect := f.refused.Explains(&f.node.cache, size)
+	suspect := f.MayUndoTo(size)
 	in := c.systemCall()
-	return in.Writes() || in.Number != unix.SYS_FTRUNCATE && (suspect || f.node.cache.MayUndoTo(size))
+	return in.Writes() || in.Number != unix.SYS_FTRUNCATE && suspect
 }
 
 // answerUndo changes no size. It succeeds if the file surely has that size already, since the truncation may be

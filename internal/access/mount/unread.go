@@ -184,7 +184,7 @@ func (t *doubtTable) noteFlaggedLookup(c *call, dir *node, name string, a *wire.
 func (t *doubtTable) noteOpened(c *call, f *openFile) {
 	if !f.Stale() {
 		t.noteCurrent(c, f.node.Ino)
-	} else if dir, name := f.node.parent(), f.node.name.Load(); dir != nil && name != nil {
+	} else if dir, name := f.node.parent(), f.node.Name.Load(); dir != nil && name != nil {
 		a := f.Attr()
 		t.withDoubts(c, true, func(d *doubts) { d.give(nodes.Name{Dir: dir.Ino, Name: *name}, a, true) })
 	}

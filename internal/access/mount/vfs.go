@@ -3,6 +3,7 @@ package mount
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -23,7 +24,7 @@ type vfs interface {
 	getXattr(c *call, name string, room int) ([]byte, error)
 	listXattr(c *call) ([][]byte, error)
 	openDir(c *call) (listing, error)
-	open(c *call, flags uint32) (file, caching, error)
+	open(c *call, flags uint32) (file, kernelcache.Terms, error)
 	changes() changes
 }
 
@@ -74,6 +75,7 @@ type stat struct {
 	stIno   uint64
 	links   uint32
 	mapped  uint64 // the bytes that may have been stored to, unknown to the mount
+	terms   kernelcache.Terms
 	standIn uint32 // the kind of file as which the node is shown, unless that is its own
 }
 
@@ -86,17 +88,7 @@ type dirEntry struct {
 // space is in bytes, and in files.
 type space struct{ capacity, free, available, files, freeFiles uint64 }
 
-// caching is how the kernel is to treat an open file.
-type caching struct{ keepPages, direct, noFlush bool }
-
-// A transfer is one request of a read or a write.
-type transfer struct {
-	offset      uint64
-	flags       uint32 // the open file's
-	cached      bool   // it goes through the page cache
-	writeBack   bool   // it has pages that were stored to through a mapping
-	clearsSetID bool
-}
+type transfer = kernelcache.Transfer
 
 // An attrChange is chmod, chown, utimes or a truncation.
 type attrChange struct {

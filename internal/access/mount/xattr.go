@@ -40,10 +40,13 @@ func showsState(name string) bool {
 // be set, so the kernel's frequent questions about it need no server.
 const capabilityXattr = "security.capability"
 
+// falseCapabilities is given only for its length, which is no real one's.
+var falseCapabilities = make([]byte, 32)
+
 func (l *live) getXattr(c *call, name string, room int) (value []byte, err error) {
 	n := c.node()
 	switch {
-	case name == capabilityXattr && room == 0 && c.inKernel(n).wantsWarning():
+	case name == capabilityXattr && room == 0 && c.inKernel(n).WantsWarning():
 		return falseCapabilities, nil
 	case name == capabilityXattr:
 		return nil, errno(unix.ENODATA)
@@ -61,7 +64,7 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		value, err = getState(c, n, name)
 	} else {
 		value, err = getStoredXattr(c, n, name)
-		c.inKernel(n).beforeXattr(name)
+		c.inKernel(n).BeforeXattr(name)
 	}
 	return value, cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }
@@ -132,7 +135,7 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 	switch {
 	case name == capabilityXattr:
 		if set.Remove {
-			c.inKernel(n).expectTruncation()
+			c.inKernel(n).ExpectTruncation()
 		}
 		return errno(unix.ENOTSUP) // which the kernel's own removal takes for success
 	case showsState(name):

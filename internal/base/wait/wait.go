@@ -1,5 +1,5 @@
 // Package wait has the two ways in which a goroutine rests: for a time, and until
-// there is work. Neither starts a goroutine or takes a lock.
+// there is work. Neither starts a goroutine or takes a lock. InTime bounds a wait that cannot be ended.
 package wait
 
 import (

@@ -30,6 +30,9 @@ type Node struct {
 	Attr atomic.Pointer[wire.Attr]
 	// Parent is the directory in which the node was last found; nil for the root.
 	Parent atomic.Pointer[Node]
+	// Name is that by which a regular file was last found. NameIn is its directory, which stays until the next look-up has ended.
+	Name   atomic.Pointer[string]
+	NameIn atomic.Pointer[Node]
 	// Streams counts a directory's opens, and Removals the kernel's calls that may have taken a name from it.
 	Streams  atomic.Int32
 	Removals atomic.Uint64
@@ -53,6 +56,22 @@ type Owner interface {
 
 // IsDir reports whether the node is a directory's.
 func (n *Node) IsDir() bool { return isDir(n.Attr.Load()) }
+
+// LastName returns the name by which a regular file was last found, or nothing.
+func (n *Node) LastName() string {
+	if name := n.Name.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
+// FoundBy notes that name.
+func (n *Node) FoundBy(dir *Node, name string) {
+	n.NameIn.Store(dir)
+	if known := n.Name.Load(); known == nil || *known != name {
+		n.Name.Store(new(name))
+	}
+}
 
 func isDir(a *wire.Attr) bool { return a.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 

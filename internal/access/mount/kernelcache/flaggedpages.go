@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 // All of a node's descriptors share its pages, and a read that finds its page asks the mount nothing. That is wrong in two
 // ways if some of them are flagged. See journal/bugs/X1601-flagged-opens-shared-the-page-cache.md.
@@ -19,9 +19,9 @@ package mount
 // before, mappings, and old kernels, for which each read of pages goes by the two functions below.
 
 // checkStandIns fails if pages must not be filled, because a descriptor that reads them holds a stand-in under which the file has changed.
-func (n *node) checkStandIns() error {
-	for _, f := range n.open.list() {
-		if err := f.CheckStandIns(); err != nil && !f.direct.Load() && !f.releasing.Load() {
+func (n *Node) checkStandIns() error {
+	for _, f := range n.open.List() {
+		if err := f.CheckStandIns(); err != nil && !f.direct.Load() && !f.Releasing.Load() {
 			return err
 		}
 	}
@@ -29,12 +29,12 @@ func (n *node) checkStandIns() error {
 }
 
 // pageSource returns the open through which to fill pages for this one: any that reads those pages, and is at a newer generation.
-func (f *openFile) pageSource() *openFile {
+func (f *File) pageSource() *File {
 	if !f.Stale() {
 		return f
 	}
-	for _, other := range f.node.open.list() {
-		readsPages := (other.mappable || !other.writable) && !other.direct.Load() && !other.releasing.Load()
+	for _, other := range f.node.open.List() {
+		readsPages := (other.Mappable || !other.Writable) && !other.direct.Load() && !other.Releasing.Load()
 		if readsPages && other.View().Vnode != f.View().Vnode && other.Attr().Generation > f.Attr().Generation {
 			return other
 		}

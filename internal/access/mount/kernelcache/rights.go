@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"time"
@@ -29,23 +29,26 @@ const longestTry = time.Second
 var errKeepsRights = wire.Errorf(wire.Unreachable, "the kernel keeps a file's old owner or mode")
 
 // judged leaves out the rights that the kernel makes no use of.
-func (fs *fileSystem) judged(r caller.Rights) caller.Rights {
-	if fs.kernelJudges {
+func (m *Mount) judged(r caller.Rights) caller.Rights {
+	if m.kernelJudges {
 		return r
 	}
 	return caller.Rights{UID: r.UID, Mode: r.Mode & (unix.S_ISUID | unix.S_ISGID | 0o111)}
 }
 
-func (fs *fileSystem) judgedOf(a *wire.Attr) caller.Rights {
-	return fs.judged(caller.Rights{UID: fs.ids.LocalUID(a.Uid), GID: fs.ids.LocalGID(a.Gid), Mode: a.Mode})
+func (m *Mount) judgedOf(a *wire.Attr) caller.Rights {
+	return m.judged(caller.Rights{UID: m.ids.LocalUID(a.Uid), GID: m.ids.LocalGID(a.Gid), Mode: a.Mode})
 }
 
+// RightsShown returns those in the last reply about a node, as far as the kernel judges by them.
+func (m *Mount) RightsShown(n *Node) caller.Rights { return m.judgedOf(n.rightsShown.Load()) }
+
 // noteRights is for the attributes in a reply. If the reply is sure, nothing can void it.
-func (k kernelInode) noteRights(shown *wire.Attr, sure bool) {
+func (k Inode) noteRights(shown *wire.Attr, sure bool) {
 	switch last := k.n.rightsShown.Swap(shown); {
 	case sure:
 		k.n.rightsInDoubt.Store(0)
-	case last != nil && k.c.fs.judgedOf(last) != k.c.fs.judgedOf(shown):
+	case last != nil && k.c.mount.judgedOf(last) != k.c.mount.judgedOf(shown):
 		k.n.doubting.Lock()
 		defer k.n.doubting.Unlock()
 		k.n.searchedFor.Store(0)
@@ -53,19 +56,19 @@ func (k kernelInode) noteRights(shown *wire.Attr, sure bool) {
 	}
 }
 
-func (n *node) mayVoidReplies() bool { return !n.open.empty() || n.cache.Paged() }
+func (n *Node) mayVoidReplies() bool { return !n.open.Empty() || n.cache.Paged() }
 
 // settleRights is for a look-up or a program's stat. It has children make stats until one has taken effect.
 // It must come before show, after which those stats could wait for this call's reply.
-func (k kernelInode) settleRights(a *wire.Attr) error {
-	c, n, fs := k.c, k.n, k.c.fs
+func (k Inode) settleRights(a *wire.Attr) error {
+	c, n, m := k.c, k.n, k.c.mount
 	if !n.mayVoidReplies() && !n.dropsACLs() {
 		return nil
 	}
-	a = fs.engine.Overlay(a)
+	a = m.engine.Overlay(a)
 	k.noteRights(a, false)
 	doubts := n.rightsInDoubt.Load()
-	if doubts == 0 || n.StandsInAs() != 0 || fs.inodes.RoleOf(c.from.Pid) != caller.Program {
+	if doubts == 0 || n.StandsInAs() != 0 || m.inodes.RoleOf(c.from) != caller.Program {
 		return nil
 	}
 	mayVoid := c.corrected || k.MayBeWriting() || n.cache.Paged() && n.cache.Bounds().Ceiling > a.Size
@@ -84,17 +87,17 @@ func (k kernelInode) settleRights(a *wire.Attr) error {
 }
 
 // awaitRights returns once the kernel's inode, if there is one, has the rights that were last shown. It closes the inode.
-func (k kernelInode) awaitRights(inode caller.Inode, doubts uint32) error {
+func (k Inode) awaitRights(inode caller.Inode, doubts uint32) error {
 	if inode == nil {
 		return nil
 	}
-	c, n, fs := k.c, k.n, k.c.fs
+	c, n, m := k.c, k.n, k.c.mount
 	defer inode.Close()
 	defer n.cache.Void(k) // this call's attributes are older than the children's
-	wanted := fs.judgedOf(n.rightsShown.Load())
+	wanted := m.RightsShown(n)
 	settled := func() bool {
-		has := fs.judged(inode.Rights())
-		if has == fs.judgedOf(n.rightsShown.Load()) {
+		has := m.judged(inode.Rights())
+		if has == m.RightsShown(n) {
 			n.rightsInDoubt.CompareAndSwap(doubts, 0)
 			return true
 		}
@@ -122,18 +125,18 @@ func (k kernelInode) awaitRights(inode caller.Inode, doubts uint32) error {
 }
 
 // amongOpeners returns the inode, if one of those who opened it still has it.
-func (k kernelInode) amongOpeners() caller.Inode {
+func (k Inode) amongOpeners() caller.Inode {
 	k.c.stepAside()
 	var openers []thread
 	if k.n.IsDir() {
 		openers = append(openers, k.n.lister.Load())
 	}
-	for _, f := range k.n.open.list() {
-		openers = append(openers, f.opener)
+	for _, f := range k.n.open.List() {
+		openers = append(openers, f.Opener)
 	}
 	for _, opener := range append(openers, k.Thread()) {
 		var inode caller.Inode // one that is found too late is closed as garbage
-		if inTime(findWithin, func() bool { inode = k.c.fs.inodes.Among(opener, k.wanted()); return inode != nil }) {
+		if wait.InTime(findWithin, func() bool { inode = k.c.mount.inodes.Among(opener, k.wanted()); return inode != nil }) {
 			return inode
 		}
 	}
@@ -142,9 +145,9 @@ func (k kernelInode) amongOpeners() caller.Inode {
 
 // statWithoutWrites has children make stats, while no write can void a reply and the kernel's size is not in doubt.
 // Any step may fail: the kernel's rights say whether it worked.
-func (k kernelInode) statWithoutWrites(inode caller.Inode, settled func() bool) error {
+func (k Inode) statWithoutWrites(inode caller.Inode, settled func() bool) error {
 	if f := k.n.anyWriter(); f != nil {
-		if k.locked = k.c.nodeID == k.n.ID && k.c.systemCall().ChecksRightsUnderLock(); k.locked {
+		if k.locked = k.c.nodeID == k.n.ID && k.c.SystemCall().ChecksRightsUnderLock(); k.locked {
 			k.n.cache.Closed(func() bool { return true }) // no write is under way
 		} else {
 			defer k.keepWritesOut(f, inode).release()
@@ -155,7 +158,7 @@ func (k kernelInode) statWithoutWrites(inode caller.Inode, settled func() bool) 
 	for range 2 { // the first may raise the kernel's size to take in the last writes, and so void its own reply
 		ended, err := inode.Stat(caller.Asker)
 		// The stat may wait for a page, and the page for the inode's lock.
-		if err != nil || !inTime(findWithin, func() bool { return ended() == nil }) || settled() {
+		if err != nil || !wait.InTime(findWithin, func() bool { return ended() == nil }) || settled() {
 			return err
 		}
 	}
@@ -163,7 +166,7 @@ func (k kernelInode) statWithoutWrites(inode caller.Inode, settled func() bool) 
 }
 
 // keepWritesOut tries to take the inode's lock. The result must be released.
-func (k kernelInode) keepWritesOut(f *openFile, inode caller.Inode) *inodeLock {
+func (k Inode) keepWritesOut(f *File, inode caller.Inode) *inodeLock {
 	k.n.shrinking.Lock()
 	defer k.n.shrinking.Unlock()
 	lock := newInodeLock()
@@ -178,9 +181,9 @@ func (k kernelInode) keepWritesOut(f *openFile, inode caller.Inode) *inodeLock {
 	return lock
 }
 
-func (n *node) anyWriter() *openFile {
-	for _, f := range n.open.list() {
-		if f.writable && !f.releasing.Load() {
+func (n *Node) anyWriter() *File {
+	for _, f := range n.open.List() {
+		if f.Writable && !f.Releasing.Load() {
 			return f
 		}
 	}

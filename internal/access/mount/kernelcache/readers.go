@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"maps"
@@ -21,7 +21,7 @@ type pageReaders struct {
 }
 
 // noteReader comes before a reply after which the caller may read pages.
-func (k kernelInode) noteReader() {
+func (k Inode) noteReader() {
 	r := &k.n.readers
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -30,7 +30,7 @@ func (k kernelInode) noteReader() {
 	}
 	if len(r.asked) >= max(fewReaders, 2*r.kept) {
 		maps.DeleteFunc(r.asked, func(id thread, at time.Time) bool {
-			return time.Since(at) > time.Second && caller.Thread{ID: id, Of: k.c.fs.threads}.Idle() // and not asleep until that reply
+			return time.Since(at) > time.Second && caller.Thread{ID: id, Of: k.c.mount.threads}.Idle() // and not asleep until that reply
 		})
 		r.kept = len(r.asked)
 	}
@@ -38,7 +38,7 @@ func (k kernelInode) noteReader() {
 }
 
 // AwaitReaders implements pagecache.Link. The drop has woken each reader that had a page and was waiting for the next.
-func (k kernelInode) AwaitReaders() {
+func (k Inode) AwaitReaders() {
 	r := &k.n.readers
 	r.mu.Lock()
 	threads := slices.Sorted(maps.Keys(r.asked))
@@ -51,14 +51,14 @@ func (k kernelInode) AwaitReaders() {
 }
 
 // forgetCallers follows a release. With no descriptor left, no read or write is under way.
-func (n *node) forgetCallers(released *openFile) {
+func (n *Node) forgetCallers(released *File) {
 	if goal := n.shrinksTo.Load(); goal != nil && goal.of == released {
 		n.shrinksTo.CompareAndSwap(goal, nil)
 	}
-	n.cache.Closed(n.open.empty)
+	n.cache.Closed(n.open.Empty)
 	n.readers.mu.Lock()
 	defer n.readers.mu.Unlock()
-	if n.open.empty() {
+	if n.open.Empty() {
 		n.readers.asked, n.readers.kept = nil, 0
 	}
 }

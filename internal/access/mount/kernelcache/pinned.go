@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"sync"
@@ -21,7 +21,7 @@ type mappedNodes struct {
 }
 
 // add counts a node until its last mapper goes.
-func (m *mappedNodes) add(stIno uint64, n *node) {
+func (m *mappedNodes) add(stIno uint64, n *Node) {
 	n.mapping.Lock()
 	defer n.mapping.Unlock()
 	if n.mappers == 0 {
@@ -32,18 +32,18 @@ func (m *mappedNodes) add(stIno uint64, n *node) {
 	}
 }
 
-func (m *mappedNodes) remove(stIno uint64, n *node) {
+func (m *mappedNodes) remove(stIno uint64, n *Node) {
 	if m.nodes.CompareAndDelete(stIno, n) {
 		m.count.Add(-1)
 	}
 }
 
 // storeIfMapped comes before the reply to a read past the page cache.
-func (m *mappedNodes) storeIfMapped(c *call, source *node, data []byte, offset uint64) error {
+func (m *mappedNodes) storeIfMapped(c *Call, source *Node, data []byte, offset uint64) error {
 	if m.count.Load() == 0 || len(data) == 0 {
 		return nil
 	}
-	t, in, limit := c.thread(), c.systemCall(), uint64(0)
+	t, in, limit := c.thread(), c.SystemCall(), uint64(0)
 	c.stepAside() // /proc may wait for a page fault
 	buffers := t.ReadBuffers(in)
 	if len(buffers) == 0 {
@@ -56,11 +56,11 @@ func (m *mappedNodes) storeIfMapped(c *call, source *node, data []byte, offset u
 	if len(mappings) == 0 {
 		return nil
 	}
-	at, ok := t.ReadsFrom(in, c.fs.stIno(source.Ino))
+	at, ok := t.ReadsFrom(in, c.mount.stIno(source.Ino))
 	if !ok {
 		return nil
 	}
-	stores := map[*node][]files.Store{}
+	stores := map[*Node][]files.Store{}
 	for _, buffer := range buffers {
 		for _, mapping := range mappings {
 			// The part of the buffer that is in the mapping, by the offsets in the source of its bytes.
@@ -72,13 +72,13 @@ func (m *mappedNodes) storeIfMapped(c *call, source *node, data []byte, offset u
 			from, to = max(at+from-buffer.From, offset), min(at+to-buffer.From, offset+uint64(len(data)))
 			if from < to {
 				address := buffer.From + from - at
-				stores[n.(*node)] = append(stores[n.(*node)], files.Store{Offset: int64(mapping.Offset + address - mapping.Memory.From), Data: data[from-offset : to-offset]})
+				stores[n.(*Node)] = append(stores[n.(*Node)], files.Store{Offset: int64(mapping.Offset + address - mapping.Memory.From), Data: data[from-offset : to-offset]})
 			}
 		}
 		at += buffer.To - buffer.From
 	}
 	for n, some := range stores {
-		if err := c.inKernel(n).storeFor(some); err != nil {
+		if err := c.Inode(n).storeFor(some); err != nil {
 			return err
 		}
 	}
@@ -87,7 +87,7 @@ func (m *mappedNodes) storeIfMapped(c *call, source *node, data []byte, offset u
 
 // storeFor writes what a caller is storing. It saves too, since the open that it borrows may
 // not be the one that the caller will close.
-func (k kernelInode) storeFor(stores []files.Store) error {
+func (k Inode) storeFor(stores []files.Store) error {
 	c, n := k.c, k.n
 	var pages ranges.Set
 	for _, s := range stores {
@@ -99,8 +99,8 @@ func (k kernelInode) storeFor(stores []files.Store) error {
 	if err != nil {
 		return err
 	}
-	for _, f := range n.open.list() {
-		if !f.mappable || f.releasing.Load() {
+	for _, f := range n.open.List() {
+		if !f.Mappable || f.Releasing.Load() {
 			continue
 		}
 		// The caller's mapping keeps its own open alive, but another may fail, or be released meanwhile.

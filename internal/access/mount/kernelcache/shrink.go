@@ -1,12 +1,10 @@
-package mount
+package kernelcache
 
 import (
 	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
@@ -52,7 +50,7 @@ var (
 
 // A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
 type smallerSize struct {
-	of       *openFile
+	of       *File
 	within   pagecache.Bounds
 	locked   bool       // shrink's caller holds the inode's lock
 	lock     *inodeLock // or else this, unless no write can be under way
@@ -61,27 +59,27 @@ type smallerSize struct {
 
 // readPages fills the kernel's page cache. The kernel pads a short answer with zeros, so that waits until the kernel's size
 // cannot reach into them. Or it fails, and the kernel asks again for a page that it needs and was only reading ahead.
-func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error) {
-	k, cache := c.inKernel(f.node), &f.node.cache
+func (f *File) readPages(c *Call, t Transfer, buf []byte) (n int, err error) {
+	k, cache := c.Inode(f.node), &f.node.cache
 	cache.Filling(f.view())
 	k.noteReader()
-	if size := f.size(); cache.MayEndBefore(min(size, t.offset+uint64(len(buf)))) {
+	if size := f.size(); cache.MayEndBefore(min(size, t.Offset+uint64(len(buf)))) {
 		cache.AwaitImposed(k, size) // for cover; once this read is padded, the imposer may be waiting for it
 	}
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if pages := f.node.pages.Load(); pages != nil {
-			c.fs.mapped.add(c.fs.stIno(f.node.Ino), f.node)
-			n, err = pages.Read(c, f.Handle, buf, int64(t.offset))
+			c.mount.mapped.add(c.mount.stIno(f.node.Ino), f.node)
+			n, err = pages.Read(c, f.Handle, buf, int64(t.Offset))
 		} else {
-			n, err = f.ReadAt(c, buf, int64(t.offset))
+			n, err = f.ReadAt(c, buf, int64(t.Offset))
 		}
 		if err != nil {
 			return 0, err
 		}
-		read := ranges.Of(t.offset, uint64(n))
+		read := ranges.Of(t.Offset, uint64(n))
 		ready := n == len(buf) || cache.Pad(k, read.To)
 		if !ready {
-			if err := k.awaitWriter(ranges.Of(t.offset, uint64(len(buf))), f, read.To); err != nil {
+			if err := k.awaitWriter(ranges.Of(t.Offset, uint64(len(buf))), f, read.To); err != nil {
 				return 0, err
 			}
 			if err := k.shrink(f, read.To, findForPagesWithin); err != nil && !errors.Is(err, errWriterIsBusy) {
@@ -95,9 +93,9 @@ func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error)
 			if n == 0 {
 				return 0, nil
 			}
-			k.cover(f, buf, t.offset, n)
+			k.cover(f, buf, t.Offset, n)
 			if cache.Filled(read) {
-				k.voidReplies()
+				k.VoidReplies()
 			}
 			return n, nil
 		}
@@ -109,7 +107,7 @@ var errWriterIsBusy = errors.New("a write may yet raise the kernel's size")
 
 // awaitWriter returns once no write can raise the kernel's size beyond the file's, or the file has grown beyond the end of a short read.
 // A write drops the pages that it covers, so a read that has locked one of those soon gives way.
-func (k kernelInode) awaitWriter(locked ranges.Range, f *openFile, end uint64) error {
+func (k Inode) awaitWriter(locked ranges.Range, f *File, end uint64) error {
 	for began := time.Now(); ; {
 		written, done := k.n.cache.AwaitExtension(k, min(end, f.size()))
 		waited := time.Since(began)
@@ -126,7 +124,7 @@ func (k kernelInode) awaitWriter(locked ranges.Range, f *openFile, end uint64) e
 
 // shrink returns once the kernel's size is no more than a given one, or the file has grown beyond that.
 // It waits for no page, so the caller may hold some.
-func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) error {
+func (k Inode) shrink(f *File, size uint64, patience time.Duration) error {
 	c, n := k.c, k.n
 	mayExceed := func() bool { return n.cache.Bounds().Ceiling > size }
 	c.stepAside()
@@ -145,7 +143,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	}
 	defer inode.Close()
 	measure := func() uint64 {
-		k.voidReplies()
+		k.VoidReplies()
 		c.corrected = true
 		return inode.Size()
 	}
@@ -173,7 +171,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 				return nil
 			}
 			last := pageAt(f.size()) // if that is locked, no read is copying from it
-			k.unlessBlocked(func() { c.fs.kernel.DropPages(n.ID, last) })
+			k.unlessBlocked(func() { c.mount.kernel.DropPages(n.ID, last) })
 			goal = &smallerSize{of: f, locked: k.locked, lock: lock, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}}
 			n.shrinksTo.Store(goal)
 			if lock != nil && !lock.held.Load() {
@@ -190,7 +188,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 			}
 			stats, lastStat = stats+1, time.Now()
 			statting.Store(true)
-			c.fs.dropping.Go(func() {
+			c.mount.dropping.Go(func() {
 				_ = ended() // the size says whether it worked
 				lock.release()
 				statting.Store(false)
@@ -212,21 +210,21 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	return errKeepsSize
 }
 
-func (k kernelInode) wanted() caller.Wanted {
-	return caller.Wanted{Node: k.n.ID, Ino: k.c.fs.stIno(k.n.Ino)}
+func (k Inode) wanted() caller.Wanted {
+	return caller.Wanted{Node: k.n.ID, Ino: k.c.mount.stIno(k.n.Ino)}
 }
 
 // find reaches the inode among the caller's files, or else by a finder, with which it has the given patience.
-func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
-	inodes, thread, wanted := k.c.fs.inodes, k.c.from.Pid, k.wanted()
+func (k Inode) find(patience time.Duration) (caller.Inode, error) {
+	inodes, thread, wanted := k.c.mount.inodes, k.c.from, k.wanted()
 	var callers, finders caller.Inode // one that is found too late is closed as garbage
 	if k.reach == nil {
-		k.reach = func() caller.Inode { return inodes.Find(findersName(wanted.Node), wanted, 2*patience) }
+		k.reach = func() caller.Inode { return inodes.Find(FindersName(wanted.Node), wanted, 2*patience) }
 	}
 	switch {
-	case inTime(findWithin, func() bool { callers = inodes.Among(thread, wanted); return callers != nil }):
+	case wait.InTime(findWithin, func() bool { callers = inodes.Among(thread, wanted); return callers != nil }):
 		return callers, nil
-	case !inTime(patience, func() bool { finders = k.reach(); return true }):
+	case !wait.InTime(patience, func() bool { finders = k.reach(); return true }):
 		return nil, errRootIsBusy
 	case finders == nil:
 		return nil, errOutOfSight
@@ -235,14 +233,14 @@ func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
 }
 
 // answerStatter answers shrink's child, which must wait for nothing, since pages may be waiting for it.
-func (k kernelInode) answerStatter(touches bool) (a *wire.Attr, err error) {
+func (k Inode) answerStatter(touches bool) (a *wire.Attr, err error) {
 	goal, tell := k.n.shrinksTo.Load(), k.n.cache.TellSmaller
 	if touches {
 		tell = k.n.cache.ImposeSmaller
 	}
 	if goal == nil || !touches && !goal.locked && k.MayBeWriting() && (goal.lock == nil || !goal.lock.held.Load()) ||
 		!tell(k, goal.within, func() uint64 { a = goal.of.Attr(); return a.Size }) {
-		return nil, errno(unix.EAGAIN)
+		return nil, ErrUnwanted
 	}
 	goal.answered.Store(true)
 	return a, nil
@@ -250,17 +248,17 @@ func (k kernelInode) answerStatter(touches bool) (a *wire.Attr, err error) {
 
 // shrinkForAppenders follows a call that has brought a descriptor up to date. The kernel puts an
 // appender's offset at its own idea of the end.
-func (k kernelInode) shrinkForAppenders(f *openFile, size uint64) {
+func (k Inode) shrinkForAppenders(f *File, size uint64) {
 	if k.n.cache.SeemsToExceed(size) && k.n.hasAppenders() {
 		_ = k.shrink(f, size, findWithin) // the bytes land in the right place all the same
 	}
 }
 
-func (n *node) hasAppenders() bool {
-	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends })
+func (n *Node) hasAppenders() bool {
+	return slices.ContainsFunc(n.open.List(), func(f *File) bool { return f.Appends })
 }
 
 // MayBeWriting implements pagecache.Link.
-func (k kernelInode) MayBeWriting() bool {
-	return !k.locked && slices.ContainsFunc(k.n.open.list(), func(f *openFile) bool { return f.writable && !f.direct.Load() })
+func (k Inode) MayBeWriting() bool {
+	return !k.locked && slices.ContainsFunc(k.n.open.List(), func(f *File) bool { return f.Writable && !f.direct.Load() })
 }

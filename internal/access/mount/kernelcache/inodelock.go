@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"sync"
@@ -52,17 +52,17 @@ func (l *inodeLock) release() {
 }
 
 // take starts the child, and returns once that has the lock.
-func (k kernelInode) take(l *inodeLock, inode caller.Inode) error {
+func (k Inode) take(l *inodeLock, inode caller.Inode) error {
 	pid, ended, err := inode.Touch()
 	if err != nil {
 		return errOutOfSight
 	}
 	var exited atomic.Bool
-	k.c.fs.dropping.Go(func() {
+	k.c.mount.dropping.Go(func() {
 		_ = ended() // it is always refused
 		exited.Store(true)
 	})
-	child := caller.Thread{ID: pid, Of: k.c.fs.threads}
+	child := caller.Thread{ID: pid, Of: k.c.mount.threads}
 	for began, lastHope := time.Now(), time.Now(); !l.held.Load(); {
 		// An allocation that zeroes nothing will give up the lock by itself.
 		if r := k.n.resizing.Load(); child.AwaitRun(0) == "" || r != nil && !r.waitsForPages && r.over.Err() == nil {
@@ -80,8 +80,8 @@ func (k kernelInode) take(l *inodeLock, inode caller.Inode) error {
 	return nil
 }
 
-// answerToucher answers that child. One that comes after its call has given way lowers the size, for the program's next try.
-func (k kernelInode) answerToucher() (*wire.Attr, error) {
+// AnswerToucher is for a change of attributes by that child. One that comes after its call has given way lowers the size, for the program's next try.
+func (k Inode) AnswerToucher() (*wire.Attr, error) {
 	goal := k.n.shrinksTo.Load()
 	if goal == nil || !goal.lock.share() {
 		return k.answerStatter(true)

@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"cmp"
@@ -20,36 +20,37 @@ const (
 	imposedWithin = 30 * time.Second
 )
 
-// A kernelInode is one call's way to the kernel's inode of a node. It sends what package pagecache decides.
-type kernelInode struct {
-	c      *call
-	n      *node
+// An Inode is one call's way to the kernel's inode of a node. It hears the call's events, and sends what package pagecache decides.
+type Inode struct {
+	c      *Call
+	n      *Node
 	held   ranges.Range // has the pages that the kernel may keep from a drop until this call is answered
 	locked bool         // the caller is known to hold the inode's lock
 
 	reach func() caller.Inode // replaces find's search, for a caller that has directories locked
 }
 
-func (c *call) inKernel(n *node) kernelInode { return kernelInode{c: c, n: n} }
+// Inode returns the call's way to a node.
+func (c *Call) Inode(n *Node) Inode { return Inode{c: c, n: n} }
 
-func (k kernelInode) holding(pages ranges.Range) kernelInode {
+func (k Inode) holding(pages ranges.Range) Inode {
 	k.held = pages
 	return k
 }
 
 // Send implements pagecache.Link.
-func (k kernelInode) Send(todo pagecache.Correction) {
-	fs := k.c.fs
+func (k Inode) Send(todo pagecache.Correction) {
+	m := k.c.mount
 	k.c.corrected = true
 	k.c.stepAside()
 	if todo.Drop && k.n.cache.Paged() { // or there is nothing to wait for
-		fs.drops <- struct{}{}
-		defer func() { <-fs.drops }()
+		m.drops <- struct{}{}
+		defer func() { <-m.drops }()
 	}
 	if todo.Drop {
 		k.drop(todo)
 	} else {
-		k.voidReplies()
+		k.VoidReplies()
 	}
 	if todo.Grow > 0 {
 		k.grow(todo.Grow)
@@ -57,82 +58,82 @@ func (k kernelInode) Send(todo pagecache.Correction) {
 }
 
 // grow returns once the kernel has raised its size, which it does before it waits for the last page.
-func (k kernelInode) grow(size uint64) {
-	k.unlessBlocked(func() { k.c.fs.kernel.Grow(k.n.ID, size) })
+func (k Inode) grow(size uint64) {
+	k.unlessBlocked(func() { k.c.mount.kernel.Grow(k.n.ID, size) })
 }
 
 // unlessBlocked sends the kernel a message, and leaves it to finish by itself if it meets a locked page.
-func (k kernelInode) unlessBlocked(send func()) {
+func (k Inode) unlessBlocked(send func()) {
 	k.c.stepAside()
-	k.c.fs.dropping.Add(1)
-	k.c.fs.threads.UnlessBlocked(func() {
-		defer k.c.fs.dropping.Done()
+	k.c.mount.dropping.Add(1)
+	k.c.mount.threads.UnlessBlocked(func() {
+		defer k.c.mount.dropping.Done()
 		send()
 	})
 }
 
 // DropFrom implements pagecache.Link.
-func (k kernelInode) DropFrom(offset uint64) {
+func (k Inode) DropFrom(offset uint64) {
 	k.c.corrected = true
 	rest := ranges.Set{{From: pageAt(offset).From, To: ranges.End}}
 	free := rest.Without(ranges.New(k.held))
 	for _, r := range rest.Without(free) {
-		k.unlessBlocked(func() { k.c.fs.kernel.DropPages(k.n.ID, r) })
+		k.unlessBlocked(func() { k.c.mount.kernel.DropPages(k.n.ID, r) })
 	}
 	k.dropRanges(free)
 }
 
 // Corrected, Thread, Replied, Await and AwaitRun are the rest of pagecache.Link.
-func (k kernelInode) Corrected() bool { return k.c.corrected }
-func (k kernelInode) Thread() uint32  { return k.c.from.Pid }
+func (k Inode) Corrected() bool { return k.c.corrected }
+func (k Inode) Thread() uint32  { return k.c.from }
 
-func (k kernelInode) Replied() <-chan struct{} {
+func (k Inode) Replied() <-chan struct{} {
 	if k.c.replied == nil {
-		k.c.replied = k.c.fs.kernel.Replied(k.c.unique)
+		k.c.replied = k.c.mount.kernel.Replied(k.c.unique)
 	}
 	return k.c.replied
 }
 
-func (k kernelInode) Await(done <-chan struct{}) {
+func (k Inode) Await(done <-chan struct{}) {
 	k.c.stepAside()
 	<-done
 }
 
-func (k kernelInode) AwaitRun(thread uint32) (sleep string) {
+func (k Inode) AwaitRun(thread uint32) (sleep string) {
 	k.c.stepAside()
 	if thread == 0 {
 		time.Sleep(takenIn)
 		return ""
 	}
-	return caller.Thread{ID: thread, Of: k.c.fs.threads}.AwaitRun(imposedWithin)
+	return caller.Thread{ID: thread, Of: k.c.mount.threads}.AwaitRun(imposedWithin)
 }
 
-// voidReplies has the kernel ignore the size in the reply to any request that it has made so far.
-func (k kernelInode) voidReplies() {
-	k.c.fs.kernel.DropPages(k.n.ID, ranges.Range{From: ranges.End - 1, To: ranges.End}) // where no file has a page
+// VoidReplies has the kernel ignore the size in the reply to any request that it has made so far.
+func (k Inode) VoidReplies() {
+	k.c.mount.kernel.DropPages(k.n.ID, ranges.Range{From: ranges.End - 1, To: ranges.End}) // where no file has a page
 }
 
 // overlaying returns a function that brings some attributes up to this mount's unsaved work, and gives their size.
-func (k kernelInode) overlaying(a *wire.Attr, shown **wire.Attr) func() uint64 {
+func (k Inode) overlaying(a *wire.Attr, shown **wire.Attr) func() uint64 {
 	return func() uint64 {
-		*shown = k.c.fs.engine.Overlay(a)
+		*shown = k.c.mount.engine.Overlay(a)
 		return (*shown).Size
 	}
 }
 
 // tell returns the attributes for a reply that cannot wait for pages.
-func (k kernelInode) tell(a *wire.Attr) (shown *wire.Attr) {
+func (k Inode) tell(a *wire.Attr) (shown *wire.Attr) {
 	k.n.cache.Tell(k.overlaying(a, &shown))
-	k.noteRights(shown, !k.c.corrected && k.n.open.empty() && !k.n.dropsACLs())
+	k.noteRights(shown, !k.c.corrected && k.n.open.Empty() && !k.n.dropsACLs())
 	return shown
 }
 
 // show is tell for a reply that can wait for pages.
-func (k kernelInode) show(a *wire.Attr) *wire.Attr { return k.showAsOf(nil, a) }
+func (k Inode) show(a *wire.Attr) *wire.Attr { return k.Show(nil, a) }
 
-// showAsOf is show for a stat. It returns the stat's own answer, and not the one that has the writes made since, whose size
+// Show is for a reply that can wait for pages. Given a stat's answer, it returns that, and not the one that has the writes made since, whose size
 // and times may yet change. But if the file has shrunk since, it returns the latter.
-func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
+func (k Inode) Show(stat, a *wire.Attr) (shown *wire.Attr) {
 	if k.n.losingNames.Load() > 0 { // the count of links may be the lower one already
 		k.n.cache.Void(k)
 	}
@@ -140,39 +141,39 @@ func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
 		return cmp.Or(stat, k.tell(a))
 	}
 	k.n.cache.Show(k, func() uint64 {
-		if shown = k.c.fs.engine.Overlay(a); stat != nil && stat.Size <= shown.Size {
+		if shown = k.c.mount.engine.Overlay(a); stat != nil && stat.Size <= shown.Size {
 			shown = stat
 		}
 		return shown.Size
 	})
-	k.noteRights(shown, !k.c.corrected && k.n.open.empty() && !k.n.dropsACLs())
+	k.noteRights(shown, !k.c.corrected && k.n.open.Empty() && !k.n.dropsACLs())
 	return shown
 }
 
-// impose is tell for a reply whose size nothing can void. It must be the last thing in the call that can wait.
-func (k kernelInode) impose(a *wire.Attr) (shown *wire.Attr) {
+// Impose is for a reply whose size nothing can void. It must be the last thing in the call that can wait.
+func (k Inode) Impose(a *wire.Attr) (shown *wire.Attr) {
 	k.n.cache.Impose(k.holding(ranges.All), k.overlaying(a, &shown)) // during a truncation the kernel writes no page back
 	k.noteRights(shown, true)
 	return shown
 }
 
-func (f *openFile) view() pagecache.View { return pagecache.View(f.View()) }
-func (f *openFile) size() uint64         { return f.Attr().Size }
+func (f *File) view() pagecache.View { return pagecache.View(f.View()) }
+func (f *File) size() uint64         { return f.Attr().Size }
 
 // version returns the file's view, and the version whose bytes that view shows, if it surely shows just those.
-func (f *openFile) version(c *call) (pagecache.View, pagecache.Version) {
-	epoch, view, a := c.fs.router.Epoch(), f.view(), f.Attr()
-	if f.writable || a.Unsaved || f.Stale() || f.MayBeGivenUp() || f.node.pages.Load() != nil || f.view() != view {
+func (f *File) version(c *Call) (pagecache.View, pagecache.Version) {
+	epoch, view, a := c.mount.epoch(), f.view(), f.Attr()
+	if f.Writable || a.Unsaved || f.Stale() || f.MayBeGivenUp() || f.node.pages.Load() != nil || f.view() != view {
 		return view, pagecache.Version{}
 	}
 	return view, pagecache.Version{Epoch: epoch, Generation: a.Generation, Changed: a.Ctime}
 }
 
 // catchUp returns once the kernel has no page that is older than the file's vnode, and no smaller size.
-func (f *openFile) catchUp(c *call) { f.node.cache.CatchUp(c.inKernel(f.node), f.view, f.size) }
+func (f *File) catchUp(c *Call) { f.node.cache.CatchUp(c.Inode(f.node), f.view, f.size) }
 
 // catchUpToShow is catchUp for a reply that is about to show some attributes.
-func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
+func (k Inode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 	c, n, f := k.c, k.n, k.n.anyOpen()
 	if f == nil {
 		return nil
@@ -198,14 +199,14 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 	// The kernel asks for itself in order to use its own size, as lseek does, and any caller's message may void the
 	// reply. If the reply is all that can make the size smaller, this call sends none. The kernel then drops the pages.
 	if kernelAsks && mustShrink {
-		k.locked = k.MayBeWriting() && c.systemCall().Number == unix.SYS_LSEEK
+		k.locked = k.MayBeWriting() && c.SystemCall().Number == unix.SYS_LSEEK
 		switch err := k.shrink(f, size, findWithin); {
 		case err == nil:
 		case !k.MayBeWriting():
 			if n.cache.SeemsToExceed(size) {
 				return nil
 			}
-		case !c.systemCall().Reads(): // this reply will be voided, and an untraced lseek would give the old size
+		case !c.SystemCall().Reads(): // this reply will be voided, and an untraced lseek would give the old size
 			return errGivesWay
 		}
 	}
@@ -216,11 +217,12 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 	return nil
 }
 
-// catchUpSisters shows a change that was made through one node of a file to its others.
-func (k kernelInode) catchUpSisters() {
-	for _, sister := range k.c.fs.nodes.Sisters(&k.n.Node) {
-		whole(sister).cache.Spoil()
-		if f := whole(sister).anyOpen(); f != nil {
+// Saved shows a change that was made through one node of a file to its others.
+func (k Inode) Saved() {
+	for _, sister := range k.c.mount.nodes.Sisters(k.n.Node) {
+		sister := sister.Owner.(NodeOwner).InKernel()
+		sister.cache.Spoil()
+		if f := sister.anyOpen(); f != nil {
 			f.catchUp(k.c)
 		}
 	}

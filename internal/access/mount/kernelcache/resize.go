@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"context"
@@ -24,8 +24,8 @@ type resize struct {
 }
 
 // beginResize returns the function to call just before the reply. See pagecache.Starvation for a resize that waits for pages.
-func (k kernelInode) beginResize(waitsForPages bool) (answered func()) {
-	r := &resize{thread: k.c.from.Pid, waitsForPages: waitsForPages}
+func (k Inode) beginResize(waitsForPages bool) (answered func()) {
+	r := &resize{thread: k.c.from, waitsForPages: waitsForPages}
 	k.n.starvation.Resizing(waitsForPages)
 	r.over, r.end = context.WithCancel(context.Background())
 	k.n.resizing.Store(r)
@@ -41,11 +41,11 @@ func (k kernelInode) beginResize(waitsForPages bool) (answered func()) {
 	}
 }
 
-func (k kernelInode) awaitResize() error {
+func (k Inode) awaitResize() error {
 	r := k.n.resizing.Load()
 	switch {
 	case r == nil || r.over.Err() != nil:
-	case r.thread == k.c.from.Pid && r.thread != 0:
+	case r.thread == k.c.from && r.thread != 0:
 		r.end()
 	default:
 		select {

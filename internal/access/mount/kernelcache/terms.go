@@ -1,0 +1,50 @@
+package kernelcache
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// Terms are what one reply lets the kernel keep.
+type Terms struct {
+	// Name and Attrs are how long it may use those without asking.
+	Name, Attrs time.Duration
+	// OpenFlags are for the reply to an open.
+	OpenFlags uint32
+}
+
+// A Kind is what a reply is about.
+type Kind int
+
+// The kinds.
+const (
+	Live       Kind = iota
+	liveDirect      // an open that bypasses the page cache
+	Found           // a finder's open
+	Past            // an earlier version, or a deleted file
+	Snapshot
+)
+
+// Terms decides every time-out and flag that the mount gives.
+func (kind Kind) Terms() Terms {
+	switch kind {
+	case Live, Snapshot: // without the flag the kernel would drop pages that are current, and that may be pinned
+		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	case liveDirect:
+		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_DIRECT_IO}
+	case Found:
+		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	default:
+		return Terms{}
+	}
+}
+
+// Negotiate sets what the kernel is told of caching, once, for the whole mount.
+func Negotiate(o *fuse.MountOptions) {
+	o.DisableReadDirPlus = true    // with time-outs of zero the kernel would look each entry up again anyway
+	o.EnableSymlinkCaching = false // so that the mount can refuse to have a link followed
+	o.ExtraCapabilities |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
+	o.DisabledCapabilities |= fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA
+}

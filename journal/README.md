@@ -318,3 +318,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
 - [485. One owner for the kernel's cache](485-one-owner-for-the-kernels-cache.md).
+- [486. Snapshots in the mount's cache](486-snapshots-in-the-mounts-cache.md).

@@ -27,7 +27,7 @@ import (
 type past struct {
 	fs     *fileSystem
 	nodes  pastTable
-	recent foundCache[found]
+	recent foundCache
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.

@@ -9,7 +9,7 @@ import (
 )
 
 // The kernel looks up every name of a path for every call, and at a centre each question takes a
-// round trip. What a name of the past or of a snapshot leads to does not change, so no lease is needed to remember
+// round trip. What a name of the past leads to does not change, so no lease is needed to remember
 // it. A user's right to see it can, and so it is remembered for that user alone, and briefly.
 // Opens and listings are always put to a server.
 const (
@@ -30,15 +30,15 @@ type found struct {
 	at   int64 // for viewMoment
 }
 
-type foundEntry[T any] struct {
-	found T
+type foundEntry struct {
+	found found
 	asked time.Time
 }
 
 // foundCache has recent answers that were not stale.
-type foundCache[T any] struct {
+type foundCache struct {
 	mu      sync.Mutex
-	entries map[foundKey]foundEntry[T]
+	entries map[foundKey]foundEntry
 }
 
 func foundKeyOf(c *call, dir, ino uint64, name string) foundKey {
@@ -46,7 +46,7 @@ func foundKeyOf(c *call, dir, ino uint64, name string) foundKey {
 }
 
 // find returns a recent answer, or else asks.
-func (t *foundCache[T]) find(key foundKey, ask func() (T, bool, error)) (f T, stale bool, err error) {
+func (t *foundCache) find(key foundKey, ask func() (found, bool, error)) (f found, stale bool, err error) {
 	t.mu.Lock()
 	e, ok := t.entries[key]
 	t.mu.Unlock()
@@ -60,16 +60,16 @@ func (t *foundCache[T]) find(key foundKey, ask func() (T, bool, error)) (f T, st
 	return f, stale, err
 }
 
-func (t *foundCache[T]) put(key foundKey, f T, asked time.Time) {
+func (t *foundCache) put(key foundKey, f found, asked time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.entries == nil || len(t.entries) == maxFound {
-		t.entries = map[foundKey]foundEntry[T]{}
+		t.entries = map[foundKey]foundEntry{}
 	}
-	t.entries[key] = foundEntry[T]{f, asked}
+	t.entries[key] = foundEntry{f, asked}
 }
 
-func (t *foundCache[T]) clear() {
+func (t *foundCache) clear() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.entries = nil

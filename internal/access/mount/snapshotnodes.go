@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -19,14 +20,27 @@ type snapshotNode struct {
 	id  uint64
 	key snapshotKey
 
-	found        atomic.Pointer[wire.Attr] // by the last look-up, whose times of a directory may lag
-	described    atomic.Pointer[wire.Attr] // of a directory, by a GetAttr that was not stale
-	parentNumber atomic.Uint64             // the st_ino of a directory's ".."
-	plantedFor   userSet                   // as in node
-	lookups      uint64                    // guarded by the table's lock
+	found        atomic.Pointer[wire.Attr]     // by the last look-up
+	foundAt      atomic.Pointer[snapshotPlace] // likewise; nil for a wire.SnapshotsDir
+	parentNumber atomic.Uint64                 // the st_ino of a directory's ".."
+	plantedFor   userSet                       // as in node
+	lookups      uint64                        // guarded by the table's lock
 }
 
 func (n *snapshotNode) ref() *wire.Ref { return n.found.Load().Ref() }
+
+type snapshotPlace struct {
+	dir  *snapshotNode
+	name string
+}
+
+// lineage returns the directories above the node in its snapshot.
+func (n *snapshotNode) lineage() (dirs files.Lineage) {
+	for i, at := 0, n.foundAt.Load(); i < len(dirs) && at != nil && !at.dir.isList(); i, at = i+1, at.dir.foundAt.Load() {
+		dirs[i] = at.dir.ref()
+	}
+	return dirs
+}
 
 // isList reports whether the node is a wire.SnapshotsDir, which alone can change.
 func (n *snapshotNode) isList() bool { return n.key.snapshot == wire.SnapshotList }

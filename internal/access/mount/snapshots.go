@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
-	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -18,9 +17,8 @@ import (
 // It has nodes of its own because a file has the same inode in a snapshot as in the present. In the live tree,
 // the two would share pages, locks and unsaved bytes. See journal/245-snapshots-through-every-way-in.md.
 type snapshots struct {
-	fs     *fileSystem
-	nodes  snapshotTable
-	recent foundCache[*wire.Attr]
+	fs    *fileSystem
+	nodes snapshotTable
 }
 
 // withSnapshots is the live tree, with the way into the snapshots.
@@ -34,15 +32,8 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 		return w.live.lookup(c, name)
 	}
 	s, top := w.snapshots, c.node()
-	// A remembered answer lets nobody in, since each step from the list on is put to a server.
-	list, stale, err := s.recent.find(foundKeyOf(c, top.ID, top.Ino, name), func() (*wire.Attr, bool, error) {
-		a, stale, err := lookUpIn(c, top.ref(), name)
-		if errors.Is(err, wire.NotFound) || err == nil && a.Snapshot == 0 {
-			err = errOrdinaryName
-		}
-		return a, stale, err
-	})
-	if errors.Is(err, errOrdinaryName) {
+	list, stale, err := lookUpIn(c, top.ref(), name)
+	if errors.Is(err, wire.NotFound) || err == nil && list.Snapshot == 0 { // it is no project's top, or has a file of that name
 		return w.live.lookup(c, name)
 	} else if err != nil {
 		return stat{}, inDir(err)
@@ -56,8 +47,6 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 	n.stale.Store(stale || stalePath)
 	return s.statOf(n, list), nil
 }
-
-var errOrdinaryName = errors.New("the directory is no project's top, or has a file of that name")
 
 func lookUpIn(c *call, dir *wire.Ref, name string) (found *wire.Attr, stale bool, err error) {
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}})
@@ -78,20 +67,11 @@ func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
 	return shown
 }
 
-// lookup always asks about a snapshot's own name, which can be deleted and given again.
-//
-// In a snapshot that has been deleted it fails with ESTALE. With ENOENT, rsync and tar would take the file for
-// one that has merely vanished, and readdir would end a listing in silence.
-func (s *snapshots) lookup(c *call, name string) (_ stat, err error) {
+// lookup fails with ESTALE in a snapshot that has been deleted. With ENOENT, rsync and tar would take
+// the file for one that has merely vanished, and readdir would end a listing in silence.
+func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	dir := s.nodes.get(c.nodeID)
-	ask := func() (*wire.Attr, bool, error) { return lookUpIn(c, dir.ref(), name) }
-	var a *wire.Attr
-	var stale bool
-	if dir.isList() {
-		a, stale, err = ask()
-	} else {
-		a, stale, err = s.recent.find(foundKeyOf(c, dir.id, dir.key.ino, name), ask)
-	}
+	a, stale, err := lookUpIn(c, dir.ref(), name)
 	if err != nil {
 		return stat{}, err
 	}
@@ -101,6 +81,7 @@ func (s *snapshots) lookup(c *call, name string) (_ stat, err error) {
 	}
 	n := s.nodes.remember(dir.key.top, a)
 	n.plantedFor.set(c.from.Uid, planted)
+	n.foundAt.Store(&snapshotPlace{dir, name})
 	n.parentNumber.Store(dir.found.Load().ShownIdentity())
 	n.stale.Store(stale || dir.stale.Load())
 	return s.statOf(n, a), nil
@@ -108,18 +89,12 @@ func (s *snapshots) lookup(c *call, name string) (_ stat, err error) {
 
 func (s *snapshots) stat(c *call, _ bool) (stat, error) {
 	n := s.nodes.get(c.nodeID)
-	if a := n.found.Load(); a.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return s.statOf(n, a), nil
-	}
-	if a := n.described.Load(); a != nil {
-		return s.statOf(n, a), nil
+	if !n.isList() {
+		return s.statOf(n, n.found.Load()), nil
 	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref()}}})
 	if err != nil {
 		return stat{}, err
-	}
-	if !reply.Stale && !n.isList() {
-		n.described.Store(reply.Attr)
 	}
 	return s.statOf(n, reply.Attr), nil
 }
@@ -168,23 +143,32 @@ func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, 
 		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	a := n.found.Load()
-	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Stale: n.stale.Load()})
+	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Frozen: true, Stale: n.stale.Load()})
 	if err == nil && (handle.Attr().Generation != a.Generation || handle.Attr().Size != a.Size) {
 		handle.Discard()
 		err = wire.Errorf(wire.Gone, "the file is not the one that was found")
 	}
-	if errors.Is(err, wire.Gone) { // the kernel looks the path up again
-		s.recent.clear()
-	}
 	if err != nil {
 		return nil, kernelcache.Terms{}, err
 	}
-	return n.opened(c, handle, a.Size), kernelcache.Snapshot.Terms(), nil
+	return snapshotFile{n.opened(c, handle, a.Size), n}, kernelcache.Snapshot.Terms(), nil
+}
+
+// A snapshotFile is an open file of a snapshot, whose neighbours may be fetched ahead.
+type snapshotFile struct {
+	*frozenFile
+	node *snapshotNode
+}
+
+func (f snapshotFile) read(c *call, t transfer, into []byte) (int, error) {
+	if t.Offset == 0 {
+		f.handle.ReadingUnder(f.node.lineage(), f.node.foundAt.Load().name)
+	}
+	return f.frozenFile.read(c, t, into)
 }
 
 // A snapshotStream is an open directory of a snapshot, which is listed a page at a time.
 type snapshotStream struct {
-	tree   *snapshots
 	dir    *snapshotNode
 	losses leases.Mark
 
@@ -194,7 +178,7 @@ type snapshotStream struct {
 
 // openDir checks the right to list by fetching the first page.
 func (s *snapshots) openDir(c *call) (listing, error) {
-	stream := &snapshotStream{tree: s, dir: s.nodes.get(c.nodeID)}
+	stream := &snapshotStream{dir: s.nodes.get(c.nodeID)}
 	stream.losses = s.fs.router.Leases().Losses().Mark()
 	if err := stream.list(c, dots, func(dirEntry) bool { return false }); err != nil {
 		return nil, err
@@ -221,21 +205,19 @@ func (s *snapshotStream) list(c *call, offset uint64, add func(dirEntry) bool) e
 		})
 }
 
-// readPage keeps the entries' attributes, so that a program which walks the tree needs no request for each.
+// readPage also tells the engine of a first page, so that it can fetch ahead of a program that walks a tree.
 func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry, more bool, err error) {
-	dir, asked := s.dir, leaseclock.Now()
-	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: dir.ref(), After: after, Attrs: true}}})
+	dir := s.dir
+	list := &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: dir.ref(), After: after}}}
+	reply, err := c.askWithGroups(list)
 	if err != nil {
 		return nil, false, err
 	}
 	if reply.Stale {
 		dir.stale.Store(true)
-		return reply.Entries, reply.More, nil
 	}
-	for _, e := range reply.Entries {
-		if e.Attr.GetSignature() != 0 { // or else the directory may not be searched
-			s.tree.recent.put(foundKeyOf(c, dir.id, dir.key.ino, string(e.Name)), e.Attr, asked)
-		}
+	if len(after) == 0 && !dir.isList() {
+		c.fs.engine.Listed(list.Caller, dir.key.ino, dir.lineage()[0], reply.Entries)
 	}
 	return reply.Entries, reply.More, nil
 }

@@ -56,22 +56,22 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 
 // verdictIsLate reports whether the very answer that is wanted has long been waiting for its callbacks.
 func (c *Cache) verdictIsLate(now time.Time, k key) bool {
-	it := cmp.Or(c.items[k], c.items[key{k.who.whateverGroups(), k.question, k.ino, k.detail}])
+	it := cmp.Or(c.items[k], c.items[key{k.who.whateverGroups(), k.question, k.inode, k.detail}])
 	return it != nil && (c.lease.slow(now) || now.Sub(it.asked) >= slowAfter) && it.awaitsVerdict()
 }
 
 func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
 	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
-		if it := c.items[key{who, k.question, k.ino, k.detail}]; c.usable(it) {
+		if it := c.items[key{who, k.question, k.inode, k.detail}]; c.usable(it) {
 			return it.repeat(now, req)
 		}
 		if k.question == wire.AsksLookup && len(req.GetLookup().Names) == 1 {
-			if reply := c.search(directory{who, k.ino}, req.GetLookup().Names[0]); reply != nil {
+			if reply := c.search(directory{who, k.inode}, req.GetLookup().Names[0]); reply != nil {
 				return reply
 			}
 		}
 	}
-	for _, m := range c.inodes[k.ino] {
+	for _, m := range c.inodes[k.inode] {
 		if k.who.mayUse(m.key.who) && c.usable(m.item) && m.covers() {
 			if reply := m.infer(now, k); reply != nil {
 				return reply

@@ -46,7 +46,7 @@ type Cache struct {
 	outbox *wire.LeaseRequest
 
 	items  map[key]*item
-	inodes map[uint64][]mention  // where each inode is described
+	inodes map[inode][]mention   // where each inode is described
 	pages  map[directory][]*item // of listings
 	order  list.List             // of items; the next to be evicted is at the back
 	hand   *list.Element         // the next of those that sweep looks at, or nil
@@ -75,7 +75,7 @@ func (c *Cache) clear() {
 	c.lease = lease{last: c.lease.last}
 	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, claimed: c.claimed, owed: map[wire.Subject]bool{},
 		bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
-	c.items, c.inodes, c.pages = map[key]*item{}, map[uint64][]mention{}, map[directory][]*item{}
+	c.items, c.inodes, c.pages = map[key]*item{}, map[inode][]mention{}, map[directory][]*item{}
 	c.order.Init()
 	c.hand, c.outbox, c.stats.Bytes = nil, nil, 0
 }

@@ -31,7 +31,7 @@ type callback struct {
 	users   int // items and claims; it is released with the last
 	claims  map[*Claim]bool
 
-	misses int // of a directory's entries: look-ups that a listing would have spared
+	misses map[uint64]int // by directory: look-ups that a listing would have spared
 
 	names *givenNames // of a watch of names
 }

@@ -15,6 +15,8 @@ const (
 	// A page is fetched unasked after this many look-ups have had to go to a server.
 	missesForFirstPage = 2
 	missesForNextPage  = 64
+	// maxCounted bounds the directories of one snapshot whose misses are counted.
+	maxCounted = 1 << 12
 )
 
 // Widen returns the request to send for a read that the cache could not answer. It may also
@@ -25,12 +27,12 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	defer c.mu.Unlock()
 	if k.question == wire.NotCached || c.epoch == 0 {
 		if op := req.GetOpen(); op.GetHeld() != nil {
-			c.doubtLayout(op.File.GetIno())
+			c.doubtLayout(inodeOf(op.File))
 		}
 		return req, nil
 	}
 	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Delegated: req.Delegated, Op: req.Op, ToCache: true}
-	dir, entries := directory{k.who, k.ino}, wire.EntriesSubject(k.ino)
+	dir, entries := directory{k.who, k.inode}, k.entriesSubject()
 	switch cb := c.bySubject[entries]; {
 	case k.question == wire.AsksEntries && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
 		return req, nil
@@ -42,12 +44,20 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	case k.question == wire.AsksLookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
-		cb.misses++
-		if cb.misses%missesForNextPage == missesForFirstPage {
+		if cb.noteMiss(k.ino)%missesForNextPage == missesForFirstPage {
 			listing = c.nextPage(dir, req.Caller, op.Dir)
 		}
 	}
 	return wider, listing
+}
+
+// noteMiss counts a look-up in one of the directories that the callback covers.
+func (cb *callback) noteMiss(dir uint64) (misses int) {
+	if cb.misses == nil || len(cb.misses) >= maxCounted {
+		cb.misses = map[uint64]int{}
+	}
+	cb.misses[dir]++
+	return cb.misses[dir]
 }
 
 func (c *Cache) livePages(dir directory) []*item {
@@ -64,7 +74,7 @@ func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wir
 	var after []byte
 	c.livePages(dir)
 	for range maxPages {
-		page := c.items[key{dir.who, wire.AsksEntries, dir.ino, string(after)}]
+		page := c.items[key{dir.who, wire.AsksEntries, dir.inode, string(after)}]
 		switch {
 		case page == nil:
 			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true, Lean: true}
@@ -79,14 +89,14 @@ func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wir
 
 // doubtLayout is for a file whose reader is asking again where its bytes are. Layouts change
 // with no recall, and grants run out, so the next open had better ask too.
-func (c *Cache) doubtLayout(ino uint64) {
-	for _, m := range c.inodes[ino] {
+func (c *Cache) doubtLayout(file inode) {
+	for _, m := range c.inodes[file] {
 		if m.key.question == wire.AsksOpen && c.items[m.key] == m.item {
 			c.evict(m.item)
 		}
 	}
-	for i, m := range c.inodes[ino] {
-		c.inodes[ino][i].entry = &wire.Entry{Attr: m.entry.Attr, Target: m.entry.Target}
+	for i, m := range c.inodes[file] {
+		c.inodes[file][i].entry = &wire.Entry{Attr: m.entry.Attr, Target: m.entry.Target}
 	}
 }
 
@@ -100,7 +110,7 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 		ino := p.Ref.GetIno()
 		if p.Does(wire.TakesName) {
 			find := &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: p.Ref, Names: [][]byte{p.Name}}}}
-			if found := c.answer(now, key{personOf(req.Caller), wire.AsksLookup, ino, string(p.Name)}, find).GetAttr(); found != nil {
+			if found := c.answer(now, key{personOf(req.Caller), wire.AsksLookup, inodeOf(p.Ref), string(p.Name)}, find).GetAttr(); found != nil {
 				c.changingSubject(now, wire.InodeSubject(found.Ino))
 			}
 		}
@@ -120,7 +130,7 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 
 func (c *Cache) changingInode(now time.Time, ino uint64) {
 	c.changingSubject(now, wire.InodeSubject(ino))
-	for _, m := range c.inodes[ino] {
+	for _, m := range c.inodes[inode{ino: ino}] {
 		if a := m.entry.Attr; !isDir(a) && a.Nlink == 1 {
 			if i := slices.IndexFunc(m.restsOn, func(cb *callback) bool { return cb.subject.IsEntries() }); i >= 0 {
 				c.changingSubject(now, m.restsOn[i].subject)

@@ -41,12 +41,27 @@ func (p person) whateverGroups() person { return person{p.named, true, p.uid, p.
 // mayUse reports whether an answer that was given to one person is right for p too.
 func (p person) mayUse(givenTo person) bool { return givenTo == p || givenTo == p.whateverGroups() }
 
+// An inode has the same number in a snapshot as in the present.
+type inode struct{ snapshot, ino uint64 }
+
+func inodeOf(ref *wire.Ref) inode { return inode{ref.GetSnapshot(), ref.GetIno()} }
+
+func described(a *wire.Attr) inode { return inode{a.GetSnapshot(), a.GetIno()} }
+
+// entriesSubject returns what covers a directory's names.
+func (n inode) entriesSubject() wire.Subject {
+	if n.snapshot != 0 {
+		return wire.SnapshotSubject(n.snapshot)
+	}
+	return wire.EntriesSubject(n.ino)
+}
+
 // A key is a request.
 type key struct {
 	who      person
 	question wire.Question
-	ino      uint64
-	detail   string // the names, the mask or the like
+	inode
+	detail string // the names, the mask or the like
 }
 
 // keyOf returns a key with no question for a request that is never answered from a cache.
@@ -55,7 +70,7 @@ func keyOf(req *wire.Request) key {
 	if e.CachedAs == wire.NotCached {
 		return key{}
 	}
-	return key{personOf(req.Caller), e.CachedAs, e.Parts[0].Ref.GetIno(), string(e.Detail)}
+	return key{personOf(req.Caller), e.CachedAs, inodeOf(e.Parts[0].Ref), string(e.Detail)}
 }
 
 // An item is one answer.
@@ -82,13 +97,15 @@ type mention struct {
 // A directory is one person's view of it.
 type directory struct {
 	who person
-	ino uint64
+	inode
 }
 
 func isDir(a *wire.Attr) bool { return a.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
 
 // needsOwnCallback is false for an inode that the callback on its directory's entries covers.
-func needsOwnCallback(a *wire.Attr) bool { return isDir(a) || a.Nlink > 1 }
+func needsOwnCallback(a *wire.Attr) bool {
+	return a.GetSnapshot() == 0 && (isDir(a) || a.GetNlink() > 1)
+}
 
 func (it *item) has(s wire.Subject) bool {
 	return it.further[s] != nil && it.further[s].state == granted
@@ -116,7 +133,7 @@ func (m mention) covers() bool {
 
 // coversTimes is covers for the whole of the attributes.
 func (m mention) coversTimes() bool {
-	return m.covers() && (!isDir(m.entry.Attr) || m.has(wire.EntriesSubject(m.entry.Attr.Ino)))
+	return m.covers() && (m.entry.Attr.GetSnapshot() != 0 || !isDir(m.entry.Attr) || m.has(wire.EntriesSubject(m.entry.Attr.Ino)))
 }
 
 // Fill keeps the answer to a request that was made at the given time, if it can.
@@ -149,9 +166,9 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	}
 	c.items[k], it.place = it, c.order.PushFront(it)
 	for _, entry := range it.entries {
-		c.inodes[entry.Attr.GetIno()] = append(c.inodes[entry.Attr.GetIno()], mention{it, entry})
+		c.inodes[described(entry.Attr)] = append(c.inodes[described(entry.Attr)], mention{it, entry})
 	}
-	if dir := (directory{k.who, k.ino}); k.question == wire.AsksEntries {
+	if dir := (directory{k.who, k.inode}); k.question == wire.AsksEntries {
 		c.pages[dir] = append(c.pages[dir], it)
 	}
 	c.sweep()
@@ -179,10 +196,10 @@ func (c *Cache) evict(it *item) {
 	c.order.Remove(it.place)
 	c.stats.Bytes -= it.size
 	for _, entry := range it.entries {
-		removeFrom(c.inodes, entry.Attr.GetIno(), func(m mention) bool { return m.item == it })
+		removeFrom(c.inodes, described(entry.Attr), func(m mention) bool { return m.item == it })
 	}
 	if it.key.question == wire.AsksEntries {
-		removeFrom(c.pages, directory{it.key.who, it.key.ino}, func(page *item) bool { return page == it })
+		removeFrom(c.pages, directory{it.key.who, it.key.inode}, func(page *item) bool { return page == it })
 	}
 	for _, cb := range it.restsOn {
 		c.stopUsing(cb)

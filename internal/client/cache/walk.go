@@ -30,7 +30,7 @@ func (c *Cache) noteWalk(k key, req *wire.Request) *wire.Request {
 		return nil
 	}
 	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
-		for _, page := range c.pages[directory{who, k.ino}] {
+		for _, page := range c.pages[directory{who, k.inode}] {
 			if page.walk != nil && page.step(op.Names[0]) {
 				list := &wire.ReadDir{Dir: op.Dir, After: []byte(page.key.detail), Attrs: true, Open: true}
 				return &wire.Request{Caller: page.walk.caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}

@@ -25,6 +25,9 @@ type Flags struct {
 	// Private gives the handle a vnode of its own. That stays at one generation,
 	// under the handle's own writes, until it saves, refreshes or takes a lock.
 	Private bool
+	// Frozen, for a private handle, lets the open be answered from the cache. The file must
+	// be a snapshot's, and the opener must not ask the handle where its copies are.
+	Frozen bool
 	// Replace, for a private handle, starts it with an empty file. Others see the old
 	// contents until its first save, which takes the place of whatever is there then.
 	Replace bool
@@ -99,7 +102,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	asked := e.clock.Now()
 	open := openRequest(caller, &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}, f.Version)
 	ask := e.router.Do
-	if f.Private { // it shows where its generation is, and could not find that again from an old layout
+	if f.Private && !f.Frozen { // it shows where its generation is, and could not find that again from an old layout
 		ask = e.router.DoAfresh
 	}
 	reply, err := ask(ctx, open)

@@ -137,6 +137,7 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 	}
 	e := req.Effects()
 	switch part := e.Parts[0]; {
+	case part.Ref.GetSnapshot() != 0:
 	case e.CachedAs == wire.AsksLookup && wire.PlainName(part.Name):
 		return x.lookup(req.Caller, part)
 	case e.CachedAs == wire.AsksLookup && string(part.Name) == ".":

@@ -57,6 +57,10 @@ type world struct {
 
 	lags    bool // clients' streams are sometimes held up for longer than a lease
 	reading []*read
+
+	// These may replace a request that has been drawn, and look at an answer from a cache.
+	redrawChange, redrawRead func(*wire.Request)
+	onHit                    func(*wire.Request, *client)
 }
 
 // A read is one that waits for the primary.
@@ -210,6 +214,9 @@ func (w *world) change(c *client) {
 	default:
 		req.Op = &wire.Request_Save{Save: &wire.Save{File: file, Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE, Offset: w.lastID}}}}
 	}
+	if w.redrawChange != nil {
+		w.redrawChange(req)
+	}
 	if w.IntN(2) == 0 { // it is only ever a hint
 		c.cache.Changing(w.clock(), req)
 		w.transmit(c)
@@ -283,10 +290,15 @@ func (w *world) read(c *client, connected bool) {
 	default:
 		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{w.name()}}}
 	}
+	if w.redrawRead != nil {
+		w.redrawRead(req)
+	}
 	asked := w.clock()
 	switch cached := c.cache.Answer(asked, asked, req); {
 	case cached.Reply != nil:
-		w.hits++
+		if w.hits++; w.onHit != nil {
+			w.onHit(req, c)
+		}
 		w.compare(req, cached.Reply, namespace.Read(w.keys, w.env, req))
 		return
 	case cached.Await && w.lags:

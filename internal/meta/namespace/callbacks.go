@@ -6,13 +6,14 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // This file says which subjects an answer rests on, and which a change touches. A cache is
 // right only if they agree: a change that would alter an answer must touch one of its subjects.
-// The primary's own transactions are exempt, as they alter only layouts, which are hints,
-// and inodes with no name, which are never cached. See journal/084-cache-leases.md.
+// The primary's own transactions touch only what TouchedSnapshots says. Otherwise they alter only
+// layouts, which are hints, and inodes with no name, which are never cached. See journal/084-cache-leases.md.
 
 // Callbacks is the primary's record of what its clients have cached. Only Proposal.Make calls it.
 type Callbacks interface {
@@ -144,11 +145,22 @@ func (c *call) claim(before kv.Reader, req *wire.Request) error {
 			touched = append(touched, wire.EntriesSubject(idOf(key)))
 		case key[0] == inodeTable:
 			touched = c.touchedBy(touched, before, key, value)
+		default:
+			touched = snapshots.Touched(touched, key, value)
 		}
 	}
 	slices.Sort(touched)
 	c.claims.complete, c.claims.touched, c.claims.targets = true, slices.Compact(touched), c.targets(before, req)
 	return nil
+}
+
+// TouchedSnapshots lists what must be recalled before one of the primary's own transactions takes effect.
+func TouchedSnapshots(writes *kv.Draft) (touched []wire.Subject) {
+	for key, value := range writes.Writes {
+		touched = snapshots.Touched(touched, key, value)
+	}
+	slices.Sort(touched)
+	return slices.Compact(touched)
 }
 
 // touchedBy adds the subjects of an inode that is being written. It is the old state that

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -113,13 +114,23 @@ func (s *snapshotReader) lacksEntriesOf(dir *inode) bool {
 
 // within runs a part of a read in a snapshot, or in the list of snapshots. The caller has judged the scopes.
 func (c *call) within(project, number uint64, do func() error) error {
-	present, scopes := c.r, c.env.Peer.Scopes
+	present, scopes, rests := c.r, c.env.Peer.Scopes, c.rests
 	c.snapshot = readSnapshot(present, project, number)
 	c.r, c.env.Peer.Scopes = c.snapshot, nil
-	c.rests.forbid()
+	if rests != nil {
+		c.rests = new(dependencies) // whose subjects would be those of the present
+	}
 	err := do()
 	err = cmp.Or(c.snapshot.Err, err)
-	c.r, c.snapshot, c.env.Peer.Scopes = present, nil, scopes
+	if rests != nil && c.rests.forbidden {
+		rests.forbid()
+	}
+	if number == wire.SnapshotList {
+		rests.on(wire.SnapshotListSubject(project))
+	} else {
+		rests.on(wire.SnapshotSubject(number))
+	}
+	c.r, c.snapshot, c.env.Peer.Scopes, c.rests = present, nil, scopes, rests
 	return err
 }
 
@@ -131,6 +142,11 @@ func (c *call) mayEnterSnapshots(top *inode) error {
 	}
 	if c.scopeRights(top.ino)&mayRead == 0 {
 		return wire.Errorf(wire.AccessDenied, "snapshots are only for tokens that may read the whole project")
+	}
+	c.rests.on(wire.InodeSubject(top.ino))
+	c.passDelegated(top)
+	if c.rests != nil && !gate.Retired(c.r) { // a primary of protocol 7 recalls nothing when a snapshot ends
+		c.rests.forbid()
 	}
 	return c.require(top, mayExec)
 }
@@ -270,6 +286,8 @@ func (c *call) describeList(attr *wire.Attr) error {
 	attr.Mode, attr.Nlink = attr.Mode&^0o222, uint32(2+len(all))
 	if len(all) > 0 {
 		attr.Mtime, attr.Ctime = all[len(all)-1].Taken, all[len(all)-1].Taken
+	} else {
+		c.rests.forbid() // it has the top's times
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/rules"
@@ -41,7 +42,7 @@ func (t transactions) View(ctx context.Context, do func(kv.Reader) error) error 
 }
 
 // Update runs a transaction, and returns once it is committed. Even if ctx ends,
-// it does not return while do may still be called.
+// it does not return while do may still be called. One that takes or ends a snapshot may wait for a recall, and is then run again.
 func (t transactions) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
 	return t.update(ctx, func(tx kv.Txn, env namespace.Env) error { return do(tx, env.Env) })
 }
@@ -74,23 +75,25 @@ func (t transactions) UpdateAhead(ctx context.Context, do func(kv.Txn, catalog.E
 func (t transactions) update(ctx context.Context, do func(kv.Txn, namespace.Env) error) error {
 	var failed error
 	ran, done := make(chan struct{}), make(chan error, 1)
-	t.sequencer.submit(&job{
-		run: func(tx kv.Txn, env namespace.Env) {
-			defer close(ran)
-			draft := kv.NewDraft(tx)
-			failed = ctx.Err()
-			if failed == nil {
-				failed = t.rules.Background(func() error { return do(draft, env) })
+	j := &job{done: func(err error) { done <- err }}
+	j.run = func(tx kv.Txn, env namespace.Env) {
+		draft := kv.NewDraft(tx)
+		failed = ctx.Err()
+		if failed == nil {
+			failed = t.rules.Background(func() error { return do(draft, env) })
+		}
+		if failed == nil {
+			failed = namespace.CheckSize(draft)
+		}
+		if failed == nil {
+			if !t.admit(j, namespace.TouchedSnapshots(draft), env.Record) {
+				return
 			}
-			if failed == nil {
-				failed = namespace.CheckSize(draft)
-			}
-			if failed == nil {
-				draft.MergeInto(tx)
-			}
-		},
-		done: func(err error) { done <- err },
-	})
+			draft.MergeInto(tx)
+		}
+		close(ran)
+	}
+	t.sequencer.submit(j)
 	select {
 	case err := <-done:
 		return cmp.Or(err, failed)
@@ -102,6 +105,12 @@ func (t transactions) update(ctx context.Context, do func(kv.Txn, namespace.Env)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// admit puts a job aside if some client may be using a callback that it touches.
+func (t transactions) admit(j *job, touched []wire.Subject, record uint64) bool {
+	change := leases.Change[*job]{Job: j, Touched: touched, Record: record, Resumed: j.resumed}
+	return len(touched) == 0 || j.waitUnless(t.sequencer.leases.Admit(t.sequencer.now(), change), forRecall)
 }
 
 // forSessions implements sessions.Primary.

@@ -135,7 +135,9 @@ func finishAll[ID any](ctx context.Context, p Primary, ids []ID, perTxn int, ste
 		}
 		group.Go(func() error {
 			for len(todo) > 0 {
+				before := todo
 				err := p.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
+					todo = before // it is run again after a recall
 					for done, wrote := true, 0; done && wrote < bytesPerTxn && len(todo) > 0; {
 						draft := kv.NewDraft(tx)
 						var err error

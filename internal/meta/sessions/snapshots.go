@@ -34,10 +34,14 @@ func (m *Manager) followSchedules(ctx context.Context) error {
 	}
 	agreed := m.primary.AgreedToday(ctx)
 	work, unread := find(agreed)
+	logged := map[uint64]bool{} // a step is run again after a recall; only the sequencer runs them
 	return errors.Join(err, unread, finishAll(ctx, m.primary, work.Expire, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, project uint64) (bool, error) {
 		ended, err := namespace.ExpireSnapshots(tx, project, agreed)
 		for _, s := range ended {
-			audit.Discard("primary", fmt.Sprintf("delete the expired snapshot %q of %s", s.Name, namespace.Path(tx, project)), nil, err)
+			if !logged[s.Number] {
+				audit.Discard("primary", fmt.Sprintf("delete the expired snapshot %q of %s", s.Name, namespace.Path(tx, project)), nil, err)
+			}
+			logged[s.Number] = true
 		}
 		return true, err
 	}))

@@ -93,6 +93,7 @@ const (
 	AsksExecute
 	AsksXattr
 	AsksXattrNames
+	AsksSnapshots // a look-up of SnapshotsDir, which no listing answers
 )
 
 // maxCachedPath bounds the names of a look-up whose answer may be cached.
@@ -236,7 +237,7 @@ func lookupEffects(o *Request_Lookup) Effects {
 	question := when(len(names) > 0 && len(names) <= maxCachedPath && !slices.ContainsFunc(names, hasZero), AsksLookup)
 	switch {
 	case slices.ContainsFunc(names, IsSnapshotsDir): // which no listing has
-		return on(o.Lookup.GetDir(), 0, OnlyLooks|ReadsPath)
+		return on(o.Lookup.GetDir(), 0, OnlyLooks|ReadsPath).cachedAs(when(len(names) == 1, AsksSnapshots), nil)
 	case len(names) == 1:
 		return at(o.Lookup.GetDir(), names[0], ReadsName, traits).cachedAs(question, names[0])
 	case question == NotCached:

@@ -5,6 +5,8 @@ import (
 	"hash/fnv"
 	"math"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // CacheLease is the longest term of a cache lease, and so the longest that a client
@@ -36,6 +38,18 @@ func InodeSubject(ino uint64) Subject { return Subject(ino)<<kindBits | inodeSub
 // EntriesSubject covers a directory's names and times, and all that can be asked about
 // those of its files that have no other name.
 func EntriesSubject(dir uint64) Subject { return Subject(dir)<<kindBits | entriesSubject }
+
+// SnapshotSubject covers all that can be asked about the inodes of a snapshot, which only its deletion changes.
+func SnapshotSubject(number uint64) Subject { return hashedSubject(number, "/snapshot") }
+
+// SnapshotListSubject covers which snapshots a project has.
+func SnapshotListSubject(project uint64) Subject { return hashedSubject(project, "/snapshots") }
+
+// hashedSubject borrows a number that no inode has, and no NameSubject. Two that share one cause a needless recall.
+func hashedSubject(id uint64, of string) Subject {
+	const top, beyondInodes = 0xf << 60, 0xe << 60
+	return WritersSubject(xxhash.Sum64String(of)+id)&^top | beyondInodes
+}
 
 // HoldSubject covers a client's right to make files in a directory without asking.
 func HoldSubject(dir uint64) Subject { return Subject(dir)<<kindBits | holdSubject }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (r *run) freeze(ctx context.Context) {
 		}
 		r.checkFrozen(ctx, oneOf(kept...))
 		if at := rand.IntN(8); at < len(kept) {
-			_ = r.library.DeleteSnapshot(ctx, top, kept[at].snapshot)
+			r.deleteFrozen(ctx, kept[at])
 			kept = slices.Delete(kept, at, at+1)
 		}
 	}
@@ -83,6 +84,24 @@ func (r *run) checkFrozen(ctx context.Context, f frozenFile) {
 	c := oneOf(r.clients...)
 	if got, err := c.Get(f.path()); err == nil && !bytes.Equal(got.Data, f.data) {
 		r.trace.failf("%s read %d bytes from %s, which are not the %d that it was taken with", c.Name, len(got.Data), f.path(), len(f.data))
+	}
+}
+
+// deleteFrozen has a client open a snapshot's file just before its deletion, which no cache may then hide.
+func (r *run) deleteFrozen(ctx context.Context, f frozenFile) {
+	c := oneOf(r.clients...)
+	opensUnflagged := func() bool {
+		file, err := c.Files.Open(f.path(), os.O_RDONLY)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		stale, err := file.Stale()
+		return err == nil && !stale
+	}
+	opensUnflagged()
+	if r.library.DeleteSnapshot(ctx, path.Join(sideDir, frozenDir), f.snapshot) == nil && opensUnflagged() {
+		r.trace.failf("%s opened %s with no flag, after its snapshot had been deleted", c.Name, f.path())
 	}
 }
 

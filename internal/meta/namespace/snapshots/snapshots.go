@@ -84,6 +84,17 @@ func decodeSnapshot(key, value []byte) (*Snapshot, error) {
 	return s, r.Close("snapshot")
 }
 
+// Touched adds the subjects that a write to any key touches, if that takes, changes or ends a snapshot.
+func Touched(touched []wire.Subject, key, value []byte) []wire.Subject {
+	if !kv.SnapshotTable.Owns(key) {
+		return touched
+	}
+	if value == nil {
+		touched = append(touched, wire.SnapshotSubject(numberIn(key, 1)))
+	}
+	return append(touched, wire.SnapshotListSubject(numberIn(key, 0)))
+}
+
 // Wire returns the snapshot as it crosses the network.
 func (s *Snapshot) Wire() *wire.Snapshot {
 	return &wire.Snapshot{

@@ -46,7 +46,7 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.useToRead(now)
-	reply, listing := c.answer(now, k, req), c.noteWalk(k, req)
+	reply, listing := c.answer(now, k, req), c.noteLookup(k, req)
 	if reply != nil && began.Before(c.lease.end) {
 		c.stats.Hits++
 		return Result{Reply: reply, Listing: listing}
@@ -106,16 +106,15 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 	if !wire.PlainName(name) {
 		return nil
 	}
-	for _, page := range c.pages[dir] {
-		at, found := page.find(name)
-		within := string(name) > page.key.detail && (at < len(page.entries) || !page.reply.More)
-		switch {
-		case !within || !c.usable(page):
-		case !found:
-			return notFound
-		case mention{page, page.entries[at]}.covers():
-			return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
-		}
+	page := c.pageBefore(dir, name)
+	if page == nil || !page.reaches(name) || !c.usable(page) {
+		return nil
+	}
+	switch at, found := page.find(name); {
+	case !found:
+		return notFound
+	case mention{page, page.entries[at]}.covers():
+		return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
 	}
 	return nil
 }

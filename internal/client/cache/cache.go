@@ -47,7 +47,7 @@ type Cache struct {
 
 	items  map[key]*item
 	inodes map[inode][]mention   // where each inode is described
-	pages  map[directory][]*item // of listings
+	pages  map[directory][]*item // of listings, in order
 	order  list.List             // of items; the next to be evicted is at the back
 	hand   *list.Element         // the next of those that sweep looks at, or nil
 	stats  Stats

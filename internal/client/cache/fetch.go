@@ -10,8 +10,6 @@ import (
 // A directory's first visit is fetched in bulk: one listing brings the names, attributes and
 // layouts, and also answers for the names that are absent.
 const (
-	// maxPages is how many pages of one directory are fetched so.
-	maxPages = 32
 	// A page is fetched unasked after this many look-ups have had to go to a server.
 	missesForFirstPage = 2
 	missesForNextPage  = 64
@@ -34,7 +32,7 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Delegated: req.Delegated, Op: req.Op, ToCache: true}
 	dir, entries := directory{k.who, k.inode}, k.entriesSubject()
 	switch cb := c.bySubject[entries]; {
-	case k.question == wire.AsksEntries && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
+	case k.question == wire.AsksEntries && cb == nil && c.isUnsettled(now, entries):
 		return req, nil
 	case k.question == wire.AsksEntries:
 		op := req.GetReadDir()
@@ -44,8 +42,8 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	case k.question == wire.AsksLookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
-		if cb.noteMiss(k.ino)%missesForNextPage == missesForFirstPage {
-			listing = c.nextPage(dir, req.Caller, op.Dir)
+		if misses := cb.noteMiss(k.ino); misses%missesForNextPage == missesForFirstPage {
+			listing = c.pageFor(dir, req, misses/missesForNextPage)
 		}
 	}
 	return wider, listing
@@ -58,33 +56,6 @@ func (cb *callback) noteMiss(dir uint64) (misses int) {
 	}
 	cb.misses[dir]++
 	return cb.misses[dir]
-}
-
-func (c *Cache) livePages(dir directory) []*item {
-	for _, page := range c.pages[dir] {
-		if anyGone(page.restsOn) {
-			c.evict(page)
-		}
-	}
-	return c.pages[dir]
-}
-
-// nextPage returns the request for the first page that the cache lacks, or nil.
-func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wire.Request {
-	var after []byte
-	c.livePages(dir)
-	for range maxPages {
-		page := c.items[key{dir.who, wire.AsksEntries, dir.inode, string(after)}]
-		switch {
-		case page == nil:
-			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true, Lean: true}
-			return &wire.Request{Caller: caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
-		case !page.reply.More || len(page.entries) == 0:
-			return nil
-		}
-		after = page.entries[len(page.entries)-1].Name
-	}
-	return nil
 }
 
 // doubtLayout is for a file whose reader is asking again where its bytes are. Layouts change

@@ -86,6 +86,7 @@ type item struct {
 	entries []*wire.Entry
 	further map[wire.Subject]*callback
 	walk    *walk // nil unless it is a lean page that lacks some of those
+	lookups int   // of names that a page would have
 }
 
 // A mention is an item's description of an inode.
@@ -168,8 +169,8 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	for _, entry := range it.entries {
 		c.inodes[described(entry.Attr)] = append(c.inodes[described(entry.Attr)], mention{it, entry})
 	}
-	if dir := (directory{k.who, k.inode}); k.question == wire.AsksEntries {
-		c.pages[dir] = append(c.pages[dir], it)
+	if k.question == wire.AsksEntries {
+		c.addPage(it)
 	}
 	c.sweep()
 	for c.stats.Bytes += it.size; c.stats.Bytes > c.o.Bytes; {

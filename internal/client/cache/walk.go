@@ -23,21 +23,10 @@ type walk struct {
 	steps  int
 }
 
-// noteWalk counts a look-up as a step through a lean page. After enough, it returns the request for the full page.
-func (c *Cache) noteWalk(k key, req *wire.Request) *wire.Request {
-	op := req.GetLookup()
-	if len(op.GetNames()) != 1 {
-		return nil
-	}
-	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
-		for _, page := range c.pages[directory{who, k.inode}] {
-			if page.walk != nil && page.step(op.Names[0]) {
-				list := &wire.ReadDir{Dir: op.Dir, After: []byte(page.key.detail), Attrs: true, Open: true}
-				return &wire.Request{Caller: page.walk.caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
-			}
-		}
-	}
-	return nil
+// inFull returns the request for a lean page with all its callbacks.
+func (it *item) inFull(dir *wire.Ref) *wire.Request {
+	list := &wire.ReadDir{Dir: dir, After: []byte(it.key.detail), Attrs: true, Open: true}
+	return &wire.Request{Caller: it.walk.caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
 }
 
 // step reports whether this look-up shows the page to be walked. The count then starts again, in case the full page does not come.

@@ -320,3 +320,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [485. One owner for the kernel's cache](485-one-owner-for-the-kernels-cache.md).
 - [486. Snapshots in the mount's cache](486-snapshots-in-the-mounts-cache.md).
 - [488. A directory by the page](488-a-directory-by-the-page.md).
+- [487. Callbacks by name](487-callbacks-by-name.md).

@@ -85,7 +85,7 @@ func narrow(req *wire.Request) bool {
 // forCaller returns what a caller may see of a reply, which the mount's cache may share.
 func (s *Server) forCaller(reply *wire.Reply, caller *wire.Caller) *wire.Reply {
 	reply = reply.CloneVT()
-	reply.Grant, reply.Dependencies, reply.Layout = nil, nil, &wire.Layout{Sites: reply.Layout.GetSites()}
+	reply.Grant, reply.Dependencies, reply.NarrowDependencies, reply.Layout = nil, nil, nil, &wire.Layout{Sites: reply.Layout.GetSites()}
 	for i, e := range reply.Entries {
 		reply.Entries[i] = &wire.Entry{Name: e.Name, Attr: e.Attr}
 	}

@@ -51,6 +51,8 @@ type Cache struct {
 	order  list.List             // of items; the next to be evicted is at the back
 	hand   *list.Element         // the next of those that sweep looks at, or nil
 	stats  Stats
+
+	recurring map[key]int // how often questions about contested directories have been put to servers
 }
 
 // Stats are a cache's figures.

@@ -85,6 +85,9 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 				c.changingSubject(now, wire.InodeSubject(found.Ino))
 			}
 		}
+		if p.Does(wire.GivesName) {
+			c.changingSubject(now, wire.AbsenceSubject(ino, p.Name))
+		}
 		if p.Does(wire.WritesEntries) {
 			c.changingSubject(now, wire.EntriesSubject(ino))
 			c.holdOff(now, wire.EntriesSubject(ino))
@@ -93,7 +96,11 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 			c.changingInode(now, ino)
 		}
 	}
+	if create := req.GetCreate(); create.GetHold() {
+		c.changingSubject(now, wire.ShutSubject(create.Dir.GetIno()))
+	}
 	for _, dir := range e.Takes {
+		c.changingSubject(now, wire.ShutSubject(dir.GetIno()))
 		c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
 		c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
 	}

@@ -158,7 +158,7 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	if old := c.items[k]; it.size > c.o.Bytes/4 || it.walk != nil && c.usable(old) && old.walk == nil {
 		return
 	}
-	it.restsOn, it.further = c.rely(asked, reply.Dependencies)
+	it.restsOn, it.further = c.rely(asked, c.dependenciesFor(asked, k, reply))
 	if it.restsOn == nil {
 		return
 	}

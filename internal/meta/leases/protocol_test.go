@@ -352,7 +352,7 @@ func essence(req *wire.Request, r *wire.Reply) string {
 	}
 	text := fmt.Sprintln(r.Failure.Err(), attr(r.Attr), r.Resolved, r.Data, r.More)
 	if req.GetOpen() != nil {
-		text += fmt.Sprintln(r.Grant.GetRead(), r.Grant.GetWrite(), r.Layout)
+		text += fmt.Sprintln(r.Grant.GetRead(), r.Grant.GetWrite(), r.Layout, r.BeingWritten)
 	}
 	for _, e := range r.Entries {
 		text += fmt.Sprintln(e.Name, e.Attr.Ino)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -64,6 +65,9 @@ func (n *inode) subject() (s wire.Subject, ok bool) {
 type dependencies struct {
 	common, entries []uint64
 	forbidden       bool
+	// narrow could take the place of the EntriesSubjects in common, unless the answer rests on all of some directory's entries.
+	narrow []uint64
+	wide   bool
 }
 
 func (d *dependencies) on(s wire.Subject) {
@@ -79,10 +83,34 @@ func (d *dependencies) forbid() {
 }
 
 func (d *dependencies) onInode(n *inode) {
-	if s, ok := n.subject(); ok {
-		d.on(s)
-	} else {
+	switch s, ok := n.subject(); {
+	case !ok:
 		d.forbid()
+	case s.IsEntries():
+		d.onOneOf(n.parent, wire.InodeSubject(n.ino))
+	default:
+		d.on(s)
+	}
+}
+
+// onOneOf is for an answer that shows only one of a directory's names or files.
+func (d *dependencies) onOneOf(dir uint64, one wire.Subject) {
+	if d == nil {
+		return
+	}
+	d.on(wire.EntriesSubject(dir))
+	for _, s := range [...]wire.Subject{wire.ShutSubject(dir), one} {
+		if !slices.Contains(d.narrow, uint64(s)) {
+			d.narrow = append(d.narrow, uint64(s))
+		}
+	}
+}
+
+// onAllOf is for an answer that any change to a directory's entries may alter.
+func (d *dependencies) onAllOf(dir uint64) {
+	if d != nil {
+		d.on(wire.EntriesSubject(dir))
+		d.wide = true
 	}
 }
 
@@ -122,10 +150,21 @@ func (c *call) sealDependencies() *wire.Dependencies {
 	if c.rests == nil || c.rests.forbidden {
 		return nil
 	}
-	d := &wire.Dependencies{
-		AsOf:     &wire.Position{Epoch: c.env.Committed.Epoch, Seq: c.env.Committed.Seq},
-		Subjects: append(c.rests.common, c.rests.entries...), Common: uint32(len(c.rests.common)),
+	return c.seal(append(c.rests.common, c.rests.entries...), len(c.rests.common))
+}
+
+// sealNarrow returns the dependencies that would outlast changes to a directory's other names and files, or nil.
+func (c *call) sealNarrow() *wire.Dependencies {
+	d := c.rests
+	if d == nil || d.forbidden || d.wide || len(d.narrow) == 0 || !gate.Retired(c.r) { // a primary of protocol 7 recalls none of those
+		return nil
 	}
+	subjects := slices.DeleteFunc(slices.Concat(d.common, d.narrow), func(s uint64) bool { return wire.Subject(s).IsEntries() })
+	return c.seal(subjects, len(subjects))
+}
+
+func (c *call) seal(subjects []uint64, common int) *wire.Dependencies {
+	d := &wire.Dependencies{AsOf: &wire.Position{Epoch: c.env.Committed.Epoch, Seq: c.env.Committed.Seq}, Subjects: subjects, Common: uint32(common)}
 	d.Seal = c.env.Seal.Dependencies(c.holder, d)
 	return d
 }
@@ -141,6 +180,8 @@ func (c *call) claim(before kv.Reader, req *wire.Request) error {
 		switch {
 		case accounts.Owns(key):
 			touched = append(touched, wire.AccountSubject(key))
+		case key[0] == entryTable && value != nil && idOf(key) != c.madeUnderHold && !c.isWrittenBehind(before, idOf(key)):
+			touched = append(touched, wire.EntriesSubject(idOf(key)), wire.AbsenceSubject(idOf(key), key[keyHead:]))
 		case key[0] == entryTable, key[0] == activityTable:
 			touched = append(touched, wire.EntriesSubject(idOf(key)))
 		case key[0] == inodeTable:
@@ -179,14 +220,36 @@ func (c *call) touchedBy(touched []wire.Subject, before kv.Reader, key, value []
 			if old.heldBy != 0 && !c.vacating {
 				touched = append(touched, wire.HoldSubject(old.ino))
 			}
+			if now.heldBy != 0 {
+				touched = append(touched, wire.ShutSubject(old.ino))
+			}
 			now.heldBy, now.imaging = old.heldBy, old.imaging
 			if bytes.Equal(now.encode(), was) {
 				return touched
 			}
 		}
 	}
-	if s, ok := old.subject(); ok {
-		touched = append(touched, s)
+	return c.touchInode(touched, before, old)
+}
+
+// touchInode adds all that an answer about an inode may rest on.
+func (c *call) touchInode(touched []wire.Subject, before kv.Reader, n *inode) []wire.Subject {
+	switch s, ok := n.subject(); {
+	case !ok:
+		return touched
+	case s.IsEntries() && !c.isWrittenBehind(before, n.parent):
+		return append(touched, s, wire.InodeSubject(n.ino))
+	default:
+		return append(touched, s)
 	}
-	return touched
+}
+
+// isWrittenBehind reports whether the change is made under a directory's delegation. Such a change must find no callback in
+// its way. Clients may still have narrow ones there, but no answer that rests on them, as the ShutSubject has been recalled.
+func (c *call) isWrittenBehind(before kv.Reader, dir uint64) bool {
+	if c.delegation == 0 {
+		return false
+	}
+	n, err := loadAnyInode(before, dir)
+	return err == nil && n.delegation == c.delegation && c.isDelegated(n)
 }

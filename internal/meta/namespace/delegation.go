@@ -250,7 +250,7 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projec
 	projects.add(dir.project)
 	dir.delegation = op.Id
 	dir.store(c.tx)
-	c.alsoTouched = append(c.alsoTouched, wire.EntriesSubject(dir.ino))
+	c.alsoTouched = append(c.alsoTouched, wire.EntriesSubject(dir.ino), wire.ShutSubject(dir.ino))
 	d.Inode, d.Grant = dir.encode(), c.grant(dir.ino, mayRead)
 	if len(op.Dirs) == 1 { // a holder that asks for several has their parents
 		d.Path = []byte(pathOf(c.r, dir.ino))

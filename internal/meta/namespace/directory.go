@@ -73,7 +73,7 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 	}
 	value, ok := c.r.Get(entryKey(dir.ino, name))
 	if !ok {
-		return nil, c.seeEntries(dir)
+		return nil, c.seeAbsence(dir, name)
 	}
 	ino, _, err := decodeEntry(value)
 	if err != nil {
@@ -176,6 +176,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	}
 	if wire.IsSnapshotsDir(name) && dir.isTop() {
 		return wire.Errorf(wire.Exists, "in a project's top, %s leads to its snapshots; choose another name", name)
+	}
+	if dir.heldBy != 0 {
+		c.madeUnderHold = dir.ino
 	}
 	n.preserve(c.tx)
 	keepers := dir.ownKeepers(c.tx, nil)

@@ -32,8 +32,17 @@ func (c *call) refuseAsHeld(n *inode) error {
 
 // seeEntries comes before any answer that rests on which names a directory lacks.
 func (c *call) seeEntries(dir *inode) error {
-	c.rests.on(wire.EntriesSubject(dir.ino))
+	c.rests.onAllOf(dir.ino)
 	return c.checkNotHeld(dir)
+}
+
+// seeAbsence is seeEntries for one name. A holder's files touch no AbsenceSubject, which spares the primary a subject for each.
+func (c *call) seeAbsence(dir *inode, name []byte) error {
+	if dir.heldBy != 0 || c.rests == nil {
+		return c.seeEntries(dir)
+	}
+	c.rests.onOneOf(dir.ino, wire.AbsenceSubject(dir.ino, name))
+	return nil
 }
 
 // seeFile comes before any use of an inode that could be a new file.

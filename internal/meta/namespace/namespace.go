@@ -145,6 +145,8 @@ type call struct {
 
 	listsInScope bool // it lists a directory that the scopes allow it to read, and so all that is in it
 
+	madeUnderHold uint64 // a held directory in which it gives a name
+
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
@@ -187,7 +189,7 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 	}
 	reply.Id, reply.Stale = req.GetId(), c.ignoreHolds
 	if req.Class() == wire.Read && (err == nil || err == wire.NotFound || err == wire.NoAttribute) {
-		reply.Dependencies = c.sealDependencies()
+		reply.Dependencies, reply.NarrowDependencies = c.sealDependencies(), c.sealNarrow()
 	}
 	return reply
 }

@@ -114,9 +114,7 @@ func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
 	c.makeWay(f, n, needed)
 	if ask.First {
 		l = f.Begin(ask.Id, c.session, ask.Maps)
-		if s, cached := n.subject(); cached { // an open's answer now says that the file is being written
-			c.alsoTouched = append(c.alsoTouched, s)
-		}
+		c.alsoTouched = c.touchInode(c.alsoTouched, c.r, n) // an open's answer now says that the file is being written
 	}
 	f.Grant(l, needed, ranges.FromBounds(ask.Ahead), n.contents.Size)
 	return result{file: n, show: showAttr}, f.Store(c.tx)

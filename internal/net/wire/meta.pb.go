@@ -1922,56 +1922,58 @@ func (x *Expect) GetEra() uint64 {
 
 // Reply has the fields that its request's comment names.
 type Reply struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Failure         *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Stale           bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"` // the answer may be older than the last close
-	Attr            *Attr                  `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"`
-	Layout          *Layout                `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
-	Grant           *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	Data            []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	Names           [][]byte               `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
-	Entries         []*Entry               `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	More            bool                   `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
-	Resolved        uint32                 `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	Created         bool                   `protobuf:"varint,12,opt,name=created,proto3" json:"created,omitempty"`
-	Lock            *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
-	Session         uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
-	Secret          uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
-	LockEpoch       uint64                 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"` // how often the session has lost its locks; for a change or a KeepAlive
-	InodeRange      uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
-	Stores          []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
-	Edition         uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
-	OnlyChanges     bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
-	Account         *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
-	Upkeep          *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
-	Quotas          *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
-	Trash           *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
-	Keys            []*AccessKey           `protobuf:"bytes,260,rep,name=keys,proto3" json:"keys,omitempty"`
-	Multiparts      []*Multipart           `protobuf:"bytes,261,rep,name=multiparts,proto3" json:"multiparts,omitempty"`
-	History         *HistoryPage           `protobuf:"bytes,170,opt,name=history,proto3" json:"history,omitempty"`
-	Snapshots       *ProjectSnapshots      `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Differences     *DifferencePage        `protobuf:"bytes,241,opt,name=differences,proto3" json:"differences,omitempty"`
-	Restored        *Restored              `protobuf:"bytes,242,opt,name=restored,proto3" json:"restored,omitempty"`
-	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
-	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
-	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
-	AwaitsCopy      bool                   `protobuf:"varint,103,opt,name=awaits_copy,json=awaitsCopy,proto3" json:"awaits_copy,omitempty"`         // among the provisional replies: there is no answer yet, as a file is still being copied
-	CachedFor       int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
-	Made            *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
-	SequencedIn     int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"`             // for a change: the nanoseconds from its arrival until it had been run
-	AwaitedReceipts int64                  `protobuf:"varint,141,opt,name=awaited_receipts,json=awaitedReceipts,proto3" json:"awaited_receipts,omitempty"` // the part of those for which it waited for the stores
-	Delegation      *Delegation            `protobuf:"bytes,160,opt,name=delegation,proto3" json:"delegation,omitempty"`
-	Recall          *EndDelegation         `protobuf:"bytes,161,opt,name=recall,proto3" json:"recall,omitempty"`  // with Held, if a delegation is in the way: what to send
-	Vacate          bool                   `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
-	StoredEntries   []*StoredEntry         `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
-	Watched         *Watched               `protobuf:"bytes,223,opt,name=watched,proto3" json:"watched,omitempty"`
-	HoldGranted     bool                   `protobuf:"varint,274,opt,name=hold_granted,json=holdGranted,proto3" json:"hold_granted,omitempty"`    // with a new hold: the client's stream already has callbacks on its HoldSubjects
-	Safe            bool                   `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                     // for an open to write: a save of nothing would find every copy in place, at both sites
-	BeingWritten    bool                   `protobuf:"varint,375,opt,name=being_written,json=beingWritten,proto3" json:"being_written,omitempty"` // for an open to read: another session has a live range lease on the file
-	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                  // for a change that names a range lease, if that is live
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Failure      *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Stale        bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"` // the answer may be older than the last close
+	Attr         *Attr                  `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"`
+	Layout       *Layout                `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	Grant        *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	Data         []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	Names        [][]byte               `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
+	Entries      []*Entry               `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	More         bool                   `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
+	Resolved     uint32                 `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Created      bool                   `protobuf:"varint,12,opt,name=created,proto3" json:"created,omitempty"`
+	Lock         *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
+	Session      uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
+	Secret       uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
+	LockEpoch    uint64                 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"` // how often the session has lost its locks; for a change or a KeepAlive
+	InodeRange   uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
+	Stores       []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
+	Edition      uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
+	OnlyChanges  bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
+	Account      *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
+	Upkeep       *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	Quotas       *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Trash        *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
+	Keys         []*AccessKey           `protobuf:"bytes,260,rep,name=keys,proto3" json:"keys,omitempty"`
+	Multiparts   []*Multipart           `protobuf:"bytes,261,rep,name=multiparts,proto3" json:"multiparts,omitempty"`
+	History      *HistoryPage           `protobuf:"bytes,170,opt,name=history,proto3" json:"history,omitempty"`
+	Snapshots    *ProjectSnapshots      `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Differences  *DifferencePage        `protobuf:"bytes,241,opt,name=differences,proto3" json:"differences,omitempty"`
+	Restored     *Restored              `protobuf:"bytes,242,opt,name=restored,proto3" json:"restored,omitempty"`
+	Status       *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
+	Dependencies *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
+	// Other subjects on which the answer may rest instead, which leave out the rest of a directory's entries.
+	NarrowDependencies *Dependencies  `protobuf:"bytes,90,opt,name=narrow_dependencies,json=narrowDependencies,proto3" json:"narrow_dependencies,omitempty"`
+	OnceCommitted      *Position      `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
+	AwaitsCopy         bool           `protobuf:"varint,103,opt,name=awaits_copy,json=awaitsCopy,proto3" json:"awaits_copy,omitempty"`         // among the provisional replies: there is no answer yet, as a file is still being copied
+	CachedFor          int64          `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
+	Made               *Made          `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
+	SequencedIn        int64          `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"`             // for a change: the nanoseconds from its arrival until it had been run
+	AwaitedReceipts    int64          `protobuf:"varint,141,opt,name=awaited_receipts,json=awaitedReceipts,proto3" json:"awaited_receipts,omitempty"` // the part of those for which it waited for the stores
+	Delegation         *Delegation    `protobuf:"bytes,160,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	Recall             *EndDelegation `protobuf:"bytes,161,opt,name=recall,proto3" json:"recall,omitempty"`  // with Held, if a delegation is in the way: what to send
+	Vacate             bool           `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
+	StoredEntries      []*StoredEntry `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
+	Watched            *Watched       `protobuf:"bytes,223,opt,name=watched,proto3" json:"watched,omitempty"`
+	HoldGranted        bool           `protobuf:"varint,274,opt,name=hold_granted,json=holdGranted,proto3" json:"hold_granted,omitempty"`    // with a new hold: the client's stream already has callbacks on its HoldSubjects
+	Safe               bool           `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                     // for an open to write: a save of nothing would find every copy in place, at both sites
+	BeingWritten       bool           `protobuf:"varint,375,opt,name=being_written,json=beingWritten,proto3" json:"being_written,omitempty"` // for an open to read: another session has a live range lease on the file
+	Leased             *LeasedRanges  `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                  // for a change that names a range lease, if that is live
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -2224,6 +2226,13 @@ func (x *Reply) GetStatus() *Status {
 func (x *Reply) GetDependencies() *Dependencies {
 	if x != nil {
 		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *Reply) GetNarrowDependencies() *Dependencies {
+	if x != nil {
+		return x.NarrowDependencies
 	}
 	return nil
 }
@@ -6061,7 +6070,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xdb\x0e\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xa5\x0f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -6099,7 +6108,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vdifferences\x18\xf1\x01 \x01(\v2\x19.twinfs.v1.DifferencePageR\vdifferences\x120\n" +
 	"\brestored\x18\xf2\x01 \x01(\v2\x13.twinfs.v1.RestoredR\brestored\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
-	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
+	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12H\n" +
+	"\x13narrow_dependencies\x18Z \x01(\v2\x17.twinfs.v1.DependenciesR\x12narrowDependencies\x12:\n" +
 	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1f\n" +
 	"\vawaits_copy\x18g \x01(\bR\n" +
 	"awaitsCopy\x12\x1d\n" +
@@ -6657,90 +6667,91 @@ var file_meta_proto_depIdxs = []int32{
 	105, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
 	106, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
 	107, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	65,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	14,  // 91: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	108, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	84,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	109, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	13,  // 95: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	110, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	19,  // 97: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	19,  // 98: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	107, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	90,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	90,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	90,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	41,  // 103: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	90,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	94,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	92,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	93,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	94,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	90,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	90,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	94,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	90,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	90,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	33,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	111, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	33,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	90,  // 117: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	46,  // 118: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	2,   // 119: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	112, // 120: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	41,  // 121: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	45,  // 122: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	113, // 123: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	90,  // 124: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	90,  // 125: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	90,  // 126: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	90,  // 127: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	38,  // 128: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	62,  // 129: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	34,  // 130: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	90,  // 131: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	90,  // 132: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	90,  // 133: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	63,  // 134: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	90,  // 135: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	41,  // 136: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	44,  // 137: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	42,  // 138: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	113, // 139: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	90,  // 140: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	42,  // 141: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	90,  // 142: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	94,  // 143: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	49,  // 144: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	50,  // 145: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	41,  // 146: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	114, // 147: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	90,  // 148: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	94,  // 149: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	114, // 150: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	115, // 151: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	116, // 152: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66,  // 153: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	3,   // 154: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	4,   // 155: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	90,  // 156: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	51,  // 157: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	90,  // 158: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	51,  // 159: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	94,  // 160: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	94,  // 161: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	55,  // 162: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
-	5,   // 163: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	31,  // 164: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	29,  // 165: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
-	6,   // 166: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	32,  // 167: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	30,  // 168: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
-	166, // [166:169] is the sub-list for method output_type
-	163, // [163:166] is the sub-list for method input_type
-	163, // [163:163] is the sub-list for extension type_name
-	163, // [163:163] is the sub-list for extension extendee
-	0,   // [0:163] is the sub-list for field type_name
+	107, // 90: twinfs.v1.Reply.narrow_dependencies:type_name -> twinfs.v1.Dependencies
+	65,  // 91: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	14,  // 92: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	108, // 93: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	84,  // 94: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	109, // 95: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	13,  // 96: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	110, // 97: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	19,  // 98: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	19,  // 99: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	107, // 100: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	90,  // 101: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	90,  // 102: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	90,  // 103: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	41,  // 104: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	90,  // 105: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	94,  // 106: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	92,  // 107: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	93,  // 108: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	94,  // 109: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	90,  // 110: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	90,  // 111: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	94,  // 112: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	90,  // 113: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	90,  // 114: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	33,  // 115: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	111, // 116: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	33,  // 117: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	90,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	112, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	113, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	90,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	90,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	90,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	90,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	90,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	90,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	90,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	90,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	113, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	90,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	90,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	94,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	114, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	90,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	94,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	114, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	115, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	116, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	90,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	90,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	94,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	94,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 164: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	31,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 166: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 167: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 168: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 169: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	167, // [167:170] is the sub-list for method output_type
+	164, // [164:167] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

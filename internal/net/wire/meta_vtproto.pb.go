@@ -778,6 +778,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Restored = m.Restored.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
+	r.NarrowDependencies = m.NarrowDependencies.CloneVT()
 	r.OnceCommitted = m.OnceCommitted.CloneVT()
 	r.AwaitsCopy = m.AwaitsCopy
 	r.CachedFor = m.CachedFor
@@ -3949,6 +3950,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.InodeRange != that.InodeRange {
+		return false
+	}
+	if !this.NarrowDependencies.EqualVT(that.NarrowDependencies) {
 		return false
 	}
 	if !this.Dependencies.EqualVT(that.Dependencies) {
@@ -8261,6 +8265,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.NarrowDependencies != nil {
+		size, err := m.NarrowDependencies.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.InodeRange != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeRange))
@@ -13148,6 +13164,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.InodeRange != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
+	}
+	if m.NarrowDependencies != nil {
+		l = m.NarrowDependencies.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Dependencies != nil {
 		l = m.Dependencies.SizeVT()
@@ -19569,6 +19589,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowDependencies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NarrowDependencies == nil {
+				m.NarrowDependencies = &Dependencies{}
+			}
+			if err := m.NarrowDependencies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dependencies", wireType)

@@ -31,13 +31,23 @@ const (
 )
 
 // InodeSubject covers the owner, mode, ACLs and place of a directory, and all that can be
-// asked about a file with several names. A path through a directory rests on nothing else,
+// asked about a file. A path through a directory rests on nothing else,
 // so it outlasts changes to the entries.
 func InodeSubject(ino uint64) Subject { return Subject(ino)<<kindBits | inodeSubject }
 
 // EntriesSubject covers a directory's names and times, and all that can be asked about
 // those of its files that have no other name.
 func EntriesSubject(dir uint64) Subject { return Subject(dir)<<kindBits | entriesSubject }
+
+// Three narrower subjects can stand in for an EntriesSubject, in an answer about one name: the directory's
+// ShutSubject, with the name's AbsenceSubject or the file's InodeSubject.
+
+// ShutSubject covers whether some client may change a directory's entries unannounced, under a hold or a delegation.
+func ShutSubject(dir uint64) Subject { return hashedSubject(dir, "/shut") }
+
+// AbsenceSubject covers a name's being free, in a directory that is not shut. It is no NameSubject,
+// whose release is the answer to an announcement.
+func AbsenceSubject(dir uint64, name []byte) Subject { return hashedSubject(dir, string(name)) }
 
 // SnapshotSubject covers all that can be asked about the inodes of a snapshot, which only its deletion changes.
 func SnapshotSubject(number uint64) Subject { return hashedSubject(number, "/snapshot") }

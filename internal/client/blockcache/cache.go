@@ -10,7 +10,7 @@
 //   - A block is fetched once for all who wait for it. If that fails, each asks its own source.
 //   - No byte from the disk is used before its checksum has been verified.
 //
-// Lock order: Cache.mu, block.reuse. Neither is held while waiting for a source.
+// Lock order: Cache.mu, then block.reuse or Disk.mu, then Ledger.mu. None is held while waiting for a source.
 //
 // Why it is built this way:
 //   - journal/091-content-cache.md
@@ -102,6 +102,7 @@ type block struct {
 	element *list.Element
 	awaited time.Time // until when it may not be evicted
 	busy    bool      // its data is being fetched, or written to the disk
+	guesser *Ledger   // if it was fetched on a guess, until it is read
 }
 
 // New returns a cache that keeps so many bytes in memory. The disk may be nil.
@@ -217,15 +218,19 @@ func (c *Cache) find(blob Blob, at int64) *block {
 // load returns a block, or nil if there is no room. A new one is fetched in the background, so
 // that it does not fail for all its readers when the first is interrupted.
 func (c *Cache) load(key blockKey, from Source) *block {
-	b, isNew := c.claim(key)
+	b, isNew := c.claim(key, nil)
 	if isNew {
-		from.Go(func(ctx context.Context) { c.fill(ctx, b, from) })
+		c.start(b, from)
 	}
 	return b
 }
 
+func (c *Cache) start(b *block, from Source) {
+	from.Go(func(ctx context.Context) { c.fill(ctx, b, from) })
+}
+
 // claim adds a block, unless it is here or there is no room. The caller must fill a new one.
-func (c *Cache) claim(key blockKey) (b *block, isNew bool) {
+func (c *Cache) claim(key blockKey, guesser *Ledger) (b *block, isNew bool) {
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -239,11 +244,14 @@ func (c *Cache) claim(key blockKey) (b *block, isNew bool) {
 			return nil, false
 		}
 		c.remove(victim)
+		if victim.guesser != nil && !c.disk.leaveGuess(victim.blockKey, victim.guesser) {
+			victim.guesser.add(victim.size)
+		}
 		if victim.size == key.size {
 			spare = victim.takeData()
 		}
 	}
-	b = &block{blockKey: key, data: spare, ready: make(chan struct{}), awaited: now.Add(awaitedFor), busy: true}
+	b = &block{blockKey: key, data: spare, ready: make(chan struct{}), awaited: now.Add(awaitedFor), busy: true, guesser: guesser}
 	b.element = c.order.PushFront(b)
 	c.blocks[key] = b
 	c.room -= key.size + blockOverhead
@@ -297,7 +305,8 @@ func (c *Cache) fill(ctx context.Context, b *block, from Source) {
 func (c *Cache) used(b *block, upTo int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	b.awaited = time.Time{}
+	b.guesser.add(-b.size / usedPerWasted)
+	b.awaited, b.guesser = time.Time{}, nil
 	if b.blob.Size > Large && (b.size == Small || b.size == Large && upTo == b.end()) {
 		c.order.MoveToBack(b.element)
 	} else {

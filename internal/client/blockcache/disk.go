@@ -49,6 +49,7 @@ type Disk struct {
 	writing int64
 	files   map[fileKey]*list.Element // nil while the file is being written or removed
 	order   list.List                 // of fileKeys; the next to be evicted is at the back
+	guesses map[fileKey]*Ledger       // of those that have left memory unread
 }
 
 // A fileKey is a digest of a blob's name, then the block's offset and size.
@@ -89,7 +90,7 @@ func OpenDisk(dir string, bytes int64, log *slog.Logger) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{root: root, log: log, complaint: rate.Sometimes{Interval: time.Minute}, room: bytes, files: map[fileKey]*list.Element{}}
+	d := &Disk{root: root, log: log, complaint: rate.Sometimes{Interval: time.Minute}, room: bytes, files: map[fileKey]*list.Element{}, guesses: map[fileKey]*Ledger{}}
 	if err = d.takeOver(); err == nil {
 		err = d.scan()
 	}
@@ -179,6 +180,7 @@ func (d *Disk) touch(key fileKey) (found bool) {
 	e := d.files[key]
 	if e != nil {
 		d.order.MoveToFront(e)
+		delete(d.guesses, key)
 	}
 	return e != nil
 }
@@ -236,6 +238,8 @@ func (d *Disk) reserve(key fileKey) (evicted []fileKey, ok bool) {
 			return evicted, false
 		}
 		old := d.order.Remove(d.order.Back()).(fileKey)
+		d.guesses[old].add(old.size())
+		delete(d.guesses, old)
 		d.files[old], d.room, evicted = nil, d.room+old.cost(), append(evicted, old)
 	}
 	d.files[key], d.room, d.writing = nil, d.room-key.cost(), d.writing+key.cost()
@@ -257,6 +261,7 @@ func (d *Disk) writeFile(key fileKey, data []byte) error {
 func (d *Disk) unlist(key fileKey) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	delete(d.guesses, key)
 	e := d.files[key]
 	if e != nil {
 		d.order.Remove(e)

@@ -15,6 +15,9 @@ import (
 // Few do so in order of name, so every file is a candidate, starting with those that follow.
 // Each file that is read earns credit, and fetching spends it. That bounds the waste when the
 // guess is wrong. See journal/091-content-cache.md.
+//
+// A set that is larger than the cache, and is read in no order, would still be fetched several times over. So
+// while a user's guesses are being evicted unread, they go on only for a reader who keeps to the order of names.
 const (
 	firstCredit   = 64 // given with a directory's second file
 	earlyReads    = 12 // in a small directory, given again with each miss among so many
@@ -22,6 +25,7 @@ const (
 	maxCredit     = 256
 	leastBatch    = 16 // a batch waits for this much credit
 	listingCost   = 16
+	inOrderAfter  = 8 // files, each with a later name than the last
 
 	// maxPrefetch bounds how far ahead of the reader the candidates lie, in bytes.
 	maxPrefetch = 16 << 20
@@ -37,7 +41,9 @@ type scan struct {
 	dir      uint64
 	uid      uint32
 	lastFile uint64
+	lastName string
 	lastRead time.Time
+	inOrder  int // how many names in a row have risen
 	reads    int
 	credit   int
 	more     bool // the last batch left candidates
@@ -57,16 +63,19 @@ type listed struct {
 
 // ReadingIn says that a small file is about to be read, and where it was found. Its first blob is nil if it is unsaved.
 func (p *Reader) ReadingIn(caller *wire.Caller, dir *wire.Ref, name string, first *Source) {
-	p.walkerOf(caller).noteRead(caller.GetUid())
+	ledger := p.walkerOf(caller).noteRead(caller.GetUid())
 	missed := first.blob != nil && len(first.blob.Inline) == 0 && !p.cache.Has(first.name())
+	if missed {
+		ledger.NoteMiss(int64(first.blob.Size))
+	}
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
-	if credit := s.note(dir.GetIno(), caller.GetUid(), first.ino, missed); credit > 0 {
-		p.workers.SpawnAlways(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
+	if credit := s.note(dir.GetIno(), caller.GetUid(), first.ino, name, missed, ledger.InDebt()); credit > 0 {
+		p.workers.SpawnAlways(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit, ledger)) })
 	}
 }
 
 // note counts a read. If a batch is due, it hands over the credit, and finish must follow.
-func (s *scan) note(dir uint64, uid uint32, file uint64, missed bool) (credit int) {
+func (s *scan) note(dir uint64, uid uint32, file uint64, name string, missed, inDebt bool) (credit int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -78,6 +87,13 @@ func (s *scan) note(dir uint64, uid uint32, file uint64, missed bool) (credit in
 	}
 	s.lastRead = now
 	if file == s.lastFile {
+		return 0
+	}
+	if s.inOrder++; s.reads == 0 || name <= s.lastName {
+		s.inOrder = 1
+	}
+	if s.lastName = name; inDebt && s.inOrder < inOrderAfter {
+		s.lastFile, s.reads, s.credit = file, s.reads+1, min(s.credit, 0)
 		return 0
 	}
 	s.lastFile, s.reads, s.credit = file, s.reads+1, min(s.credit+creditPerRead, maxCredit)
@@ -101,7 +117,7 @@ func (s *scan) finish(credit int, more bool) {
 }
 
 // prefetchNear starts a batch. It returns the credit that is left, which may be a debt.
-func (p *Reader) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
+func (p *Reader) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int, ledger *blockcache.Ledger) (left int, more bool) {
 	if !s.page.serves(name) {
 		credit -= listingCost
 		s.page = p.listNear(caller, dir, name, s.page == nil)
@@ -113,7 +129,7 @@ func (p *Reader) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name 
 	if found {
 		next++
 	}
-	started, all := p.Prefetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
+	started, all := p.guess(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit, ledger)
 	return credit - started, !all || !s.page.last
 }
 
@@ -162,6 +178,10 @@ func (p *Reader) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFi
 // Prefetch starts to fetch the contents of up to so many small files, from entries that have
 // layouts and grants. Those at one store share a message. It reports whether it came to the end.
 func (p *Reader) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
+	return p.guess(entries, limit, nil)
+}
+
+func (p *Reader) guess(entries []*wire.Entry, limit int, ledger *blockcache.Ledger) (started int, all bool) {
 	var span uint64
 	for _, entry := range entries {
 		if !entry.Grant.GetRead() || entry.Attr.GetSize() > blockcache.Whole {
@@ -179,7 +199,7 @@ func (p *Reader) Prefetch(entries []*wire.Entry, limit int) (started int, all bo
 			if p.cache.Has(from.name()) {
 				continue
 			}
-			if started >= limit || !from.Prefetch(blockcache.Large, 0, int64(blob.Size)) {
+			if started >= limit || !p.cache.Guess(from.name(), from, ledger) {
 				return started, false
 			}
 			started++

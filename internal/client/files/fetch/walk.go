@@ -142,6 +142,10 @@ type walker struct {
 	uid uint32
 	walk
 	roam *roam
+
+	// Users who share the slot share these.
+	lastRead time.Time
+	ledger   *blockcache.Ledger
 }
 
 // lockWalker returns a user's walker, which begins afresh after a pause.
@@ -159,12 +163,19 @@ func (p *Reader) walkerOf(caller *wire.Caller) *walker {
 	return &p.walkers[caller.GetUid()%uint32(len(p.walkers))]
 }
 
-func (w *walker) noteRead(uid uint32) {
+// noteRead returns the ledger of the user's guesses, which begins afresh after a pause.
+func (w *walker) noteRead(uid uint32) *blockcache.Ledger {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.uid == uid {
 		w.read++
 	}
+	now := time.Now()
+	if now.Sub(w.lastRead) > scanIdle {
+		w.ledger = new(blockcache.Ledger)
+	}
+	w.lastRead = now
+	return w.ledger
 }
 
 // Listed says that a program has been given the first page of a directory. The parent may be nil.

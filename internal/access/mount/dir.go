@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -59,6 +60,8 @@ func (l *live) openDir(c *call) (listing, error) {
 	c.inKernel(n).OpenedDir(n.Streams.Add(1) == 1)
 	return s, nil
 }
+
+func (*dirStream) terms() kernelcache.Terms { return kernelcache.Listing.Terms() }
 
 func (s *dirStream) release() {
 	s.node.Streams.Add(-1)

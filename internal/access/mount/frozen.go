@@ -18,14 +18,14 @@ type frozenFlag struct {
 }
 
 // stateXattr answers for the generation and the flag. It returns nil for any other attribute.
-func (f *frozenFlag) stateXattr(c *call, a *wire.Attr, name string, room int) []byte {
+func (f *frozenFlag) stateXattr(c *call, a *wire.Attr, name string, room int, stale bool) []byte {
 	c.fs.untold.beginGetXattr(c, name, room)
 	switch {
 	case name == generationXattr:
 		return strconv.AppendUint(nil, a.Generation, 10)
 	case name != staleXattr:
 		return nil
-	case c.fs.untold.takeUntoldFlag(c, c.systemCall(), a) || f.stale.Load() || f.staleOpens.Load() > 0:
+	case c.fs.untold.takeUntoldFlag(c, c.systemCall(), a) || stale || f.staleOpens.Load() > 0:
 		return []byte("1")
 	}
 	return []byte("0")

@@ -153,7 +153,7 @@ func (h *handlers) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	defer c.end()
 	stream, err := tree.openDir(c)
 	if err == nil {
-		out.Fh = h.streams.add(stream)
+		out.Fh, out.OpenFlags = h.streams.add(stream), stream.terms().OpenFlags
 	}
 	return h.status(err)
 }

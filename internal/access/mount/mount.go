@@ -7,8 +7,8 @@
 // may keep, and keeps that right. Package caller says who is asking.
 //
 // Invariants:
-//   - The kernel may cache no name and no attribute: every time-out is zero, so
-//     each step of each path is looked up as the calling user, by a server or in the
+//   - The kernel may cache no name and no attribute of the live tree: those time-outs are zero, so
+//     each step of each path there is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
 //   - Reads and writes bypass the page cache where they can. Before a call that brings
 //     a reader up to date returns, the kernel has no older page and no smaller size: see package pagecache.

@@ -206,8 +206,9 @@ func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error
 	return nil
 }
 
-func (s *pastStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
-func (s *pastStream) release()           {}
+func (s *pastStream) sync(c *call) error       { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
+func (s *pastStream) release()                 {}
+func (s *pastStream) terms() kernelcache.Terms { return kernelcache.Past.Terms() }
 
 func (p *past) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, error) {
 	n, flags := p.nodes.get(c.nodeID), openFlags(kernelFlags)
@@ -250,7 +251,7 @@ func (p *past) access(c *call, mask uint32) error {
 // getXattr shows the file's attributes as they are now, since no earlier ones are kept.
 func (p *past) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := p.nodes.get(c.nodeID)
-	switch value := n.stateXattr(c, n.Attr, name, room); {
+	switch value := n.stateXattr(c, n.Attr, name, room, n.stale.Load()); {
 	case value != nil:
 		return value, nil
 	case name == capabilityXattr:

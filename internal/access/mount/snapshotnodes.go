@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -19,6 +20,7 @@ type snapshotNode struct {
 	frozenFlag
 	id  uint64
 	key snapshotKey
+	of  *knownSnapshot // nil for a wire.SnapshotsDir
 
 	found        atomic.Pointer[wire.Attr]     // by the last look-up
 	foundAt      atomic.Pointer[snapshotPlace] // likewise; nil for a wire.SnapshotsDir
@@ -45,6 +47,24 @@ func (n *snapshotNode) lineage() (dirs files.Lineage) {
 // isList reports whether the node is a wire.SnapshotsDir, which alone can change.
 func (n *snapshotNode) isList() bool { return n.key.snapshot == wire.SnapshotList }
 
+// isStale reports whether the node's last look-up was possibly stale, or the last path into its snapshot. The kernel may have spared the steps between.
+func (n *snapshotNode) isStale() bool { return n.stale.Load() || n.of != nil && n.of.stalePath.Load() }
+
+// kind returns that of a reply about the node, given what it would be if the node surely never changed.
+func (n *snapshotNode) kind(lasting kernelcache.Kind) kernelcache.Kind {
+	if n.isList() || n.isStale() {
+		return kernelcache.Past
+	}
+	return lasting
+}
+
+// A knownSnapshot is one of which the kernel has some nodes.
+type knownSnapshot struct {
+	loan      *kernelcache.Loan
+	stalePath atomic.Bool
+	nodes     int // guarded by the table's lock
+}
+
 // snapshotKey is all that tells one snapshotNode from another.
 type snapshotKey struct {
 	top, snapshot, ino uint64
@@ -58,6 +78,7 @@ type snapshotTable struct {
 	mu     sync.Mutex
 	byKey  map[snapshotKey]*snapshotNode
 	byID   map[uint64]*snapshotNode
+	known  map[uint64]*knownSnapshot // by number
 	lastID uint64
 }
 
@@ -68,7 +89,8 @@ func (t *snapshotTable) get(id uint64) *snapshotNode {
 }
 
 // remember counts one more reference by the kernel, to a file that was reached through a project's top.
-func (t *snapshotTable) remember(top uint64, a *wire.Attr) *snapshotNode {
+// A snapshot's first node is its top.
+func (t *snapshotTable) remember(top uint64, a *wire.Attr, newLoan func(top *wire.Ref) *kernelcache.Loan) *snapshotNode {
 	key := snapshotKey{top: top, snapshot: a.Snapshot, ino: a.Ino}
 	if a.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		key.generation, key.ctime = a.Generation, a.Ctime
@@ -76,13 +98,20 @@ func (t *snapshotTable) remember(top uint64, a *wire.Attr) *snapshotNode {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byKey == nil {
-		t.byKey, t.byID = map[snapshotKey]*snapshotNode{}, map[uint64]*snapshotNode{}
+		t.byKey, t.byID, t.known = map[snapshotKey]*snapshotNode{}, map[uint64]*snapshotNode{}, map[uint64]*knownSnapshot{}
 	}
 	n := t.byKey[key]
 	if n == nil {
 		t.lastID++
 		n = &snapshotNode{id: pastBit | snapshotBit | t.lastID, key: key}
 		t.byKey[key], t.byID[n.id] = n, n
+		if !n.isList() {
+			if t.known[a.Snapshot] == nil {
+				t.known[a.Snapshot] = &knownSnapshot{loan: newLoan(a.Ref())}
+			}
+			n.of = t.known[a.Snapshot]
+			n.of.nodes++
+		}
 	}
 	n.lookups++
 	n.found.Store(a)
@@ -97,5 +126,11 @@ func (t *snapshotTable) forget(id, lookups uint64) {
 	} else if n != nil {
 		delete(t.byID, id)
 		delete(t.byKey, n.key)
+		if n.of == nil {
+			return
+		}
+		if n.of.nodes--; n.of.nodes == 0 {
+			delete(t.known, n.key.snapshot)
+		}
 	}
 }

@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -32,7 +34,8 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 		return w.live.lookup(c, name)
 	}
 	s, top := w.snapshots, c.node()
-	list, stale, err := lookUpIn(c, top.ref(), name)
+	reply, err := c.do(lookUpIn(c.caller(), top.ref(), name))
+	list, stale := reply.GetAttr(), reply.GetStale()
 	if errors.Is(err, wire.NotFound) || err == nil && list.Snapshot == 0 { // it is no project's top, or has a file of that name
 		return w.live.lookup(c, name)
 	} else if err != nil {
@@ -42,15 +45,14 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(top.Ino, list)
+	n := s.nodes.remember(top.Ino, list, nil)
 	n.parentNumber.Store(wire.ShownIno(top.Ino))
 	n.stale.Store(stale || stalePath)
 	return s.statOf(n, list), nil
 }
 
-func lookUpIn(c *call, dir *wire.Ref, name string) (found *wire.Attr, stale bool, err error) {
-	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}})
-	return reply.GetAttr(), reply.GetStale(), err
+func lookUpIn(who *wire.Caller, dir *wire.Ref, name string) *wire.Request {
+	return &wire.Request{Caller: who, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}}
 }
 
 func (s *snapshots) changes() changes             { return readOnly{} }
@@ -60,7 +62,7 @@ func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.
 
 // statOf shows one link for the list, which tells find not to count on that number.
 func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
-	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: kernelcache.Snapshot.Terms()}
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: n.kind(kernelcache.Snapshot).Terms()}
 	if n.isList() {
 		shown.links = 1
 	}
@@ -71,20 +73,43 @@ func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
 // the file for one that has merely vanished, and readdir would end a listing in silence.
 func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	dir := s.nodes.get(c.nodeID)
-	a, stale, err := lookUpIn(c, dir.ref(), name)
+	step := kernelcache.Step{By: c.caller(), Began: leaseclock.Now()}
+	if !dir.isList() {
+		step.Dir = dir.found.Load()
+	}
+	reply, err := c.do(lookUpIn(step.By, dir.ref(), name))
+	step.Found, step.Stale = reply.GetAttr(), reply.GetStale() || dir.isStale()
+	if errors.Is(err, wire.NotFound) && !dir.isList() {
+		if terms := dir.of.loan.Terms(step); terms.Name > 0 {
+			return stat{terms: terms}, nil
+		}
+	}
 	if err != nil {
 		return stat{}, err
 	}
-	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), a)
+	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), step.Found)
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(dir.key.top, a)
+	n := s.nodes.remember(dir.key.top, step.Found, s.loanOf)
 	n.plantedFor.set(c.from.Uid, planted)
 	n.foundAt.Store(&snapshotPlace{dir, name})
 	n.parentNumber.Store(dir.found.Load().ShownIdentity())
-	n.stale.Store(stale || dir.stale.Load())
-	return s.statOf(n, a), nil
+	if dir.isList() {
+		n.of.stalePath.Store(step.Stale)
+	}
+	n.stale.Store(step.Stale)
+	shown := s.statOf(n, step.Found)
+	shown.terms = n.of.loan.Terms(step)
+	return shown, nil
+}
+
+// loanOf returns a new loan of the snapshot that has some top.
+func (s *snapshots) loanOf(top *wire.Ref) *kernelcache.Loan {
+	return s.fs.cache.NewLoan(func(ctx context.Context, who *wire.Caller) bool {
+		reply, err := s.fs.router.Do(ctx, &wire.Request{Caller: who, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: top}}})
+		return err == nil && !reply.Stale
+	})
 }
 
 func (s *snapshots) stat(c *call, _ bool) (stat, error) {
@@ -118,7 +143,7 @@ func (s *snapshots) readlink(c *call) ([]byte, error) {
 func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := s.nodes.get(c.nodeID)
 	a := n.found.Load()
-	switch value := n.stateXattr(c, a, name, room); {
+	switch value := n.stateXattr(c, a, name, room, n.isStale()); {
 	case value != nil:
 		return value, nil
 	case name == sitesXattr:
@@ -143,7 +168,7 @@ func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, 
 		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	a := n.found.Load()
-	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Frozen: true, Stale: n.stale.Load()})
+	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Frozen: true, Stale: n.isStale()})
 	if err == nil && (handle.Attr().Generation != a.Generation || handle.Attr().Size != a.Size) {
 		handle.Discard()
 		err = wire.Errorf(wire.Gone, "the file is not the one that was found")
@@ -220,6 +245,10 @@ func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry,
 		c.fs.engine.Listed(list.Caller, dir.key.ino, dir.lineage()[0], reply.Entries)
 	}
 	return reply.Entries, reply.More, nil
+}
+
+func (s *snapshotStream) terms() kernelcache.Terms {
+	return s.dir.kind(kernelcache.SnapshotListing).Terms()
 }
 
 func (s *snapshotStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }

@@ -22,6 +22,9 @@ func fillEntry(out *fuse.EntryOut, c *call, s stat, err error) error {
 	out.NodeId = s.node
 	out.SetEntryTimeout(s.terms.Name)
 	out.SetAttrTimeout(s.terms.Attrs)
+	if s.Attr == nil { // the kernel is lent the name's absence
+		return err
+	}
 	return fillAttr(&out.Attr, c, s, err)
 }
 

@@ -66,6 +66,7 @@ type listing interface {
 	list(c *call, offset uint64, add func(dirEntry) bool) error
 	sync(c *call) error
 	release()
+	terms() kernelcache.Terms
 }
 
 // A stat is what the kernel is told of a node.

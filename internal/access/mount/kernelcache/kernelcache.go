@@ -1,11 +1,12 @@
 // Package kernelcache is the one owner of what the kernel keeps of a mount's files: names, attributes, ACLs, sizes and pages.
 // The mount tells it of each event through an Inode: looked up, described, opened, read, written, resized, saved, released.
-// It sends the kernel every correction, and Kind.Terms decides every time-out and flag. Package pagecache has the rules
+// It sends the kernel every correction, and decides every time-out and flag, as Terms. Package pagecache has the rules
 // for sizes and pages, with no I/O.
 //
 // Invariants:
 //   - The kernel is lent no name and no attribute of the live tree. The mount counts on seeing every step of every path
 //     there: to check the caller's rights, to flag stale paths, and to tell which file a removal or a rename is of.
+//   - What it is lent of a snapshot lets nobody in: see Loan.
 //   - Before a call that brings a reader up to date returns, the kernel has no older page and no smaller size.
 //   - Before a look-up or a program's stat returns, the kernel has the owner and mode by which it judges.
 //
@@ -21,6 +22,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -55,6 +57,8 @@ type Options struct {
 	StIno   func(ino uint64) uint64
 	// KernelJudges says that the kernel checks permissions too.
 	KernelJudges bool
+	// SeveralUsers says that the mount's callers may be different users of the grid.
+	SeveralUsers bool
 }
 
 // A Mount is what all of one mount's nodes share.
@@ -67,6 +71,8 @@ type Mount struct {
 	nodes        *nodes.Table
 	stIno        func(ino uint64) uint64
 	kernelJudges bool
+	severalUsers bool
+	workers      *wait.Workers
 
 	// Set before the first request.
 	kernel          Kernel
@@ -84,7 +90,7 @@ type Mount struct {
 func New(o Options) *Mount {
 	return &Mount{
 		engine: o.Engine, epoch: o.Epoch, ids: o.IDs, threads: o.Machine, inodes: o.Machine, nodes: o.Nodes, stIno: o.StIno,
-		kernelJudges: o.KernelJudges, direct: true, drops: make(chan struct{}, maxDrops),
+		kernelJudges: o.KernelJudges, severalUsers: o.SeveralUsers, workers: wait.NewWorkers(), direct: true, drops: make(chan struct{}, maxDrops),
 	}
 }
 
@@ -106,6 +112,7 @@ func (m *Mount) During(serve func()) {
 	pruner.Go(m.prune)
 	serve()
 	pruner.Wait()
+	m.workers.Stop()
 	m.dropping.Wait()
 }
 

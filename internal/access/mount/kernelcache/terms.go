@@ -19,22 +19,28 @@ type Kind int
 
 // The kinds.
 const (
-	Live       Kind = iota
-	liveDirect      // an open that bypasses the page cache
-	Found           // a finder's open
-	Past            // an earlier version, or a deleted file
-	Snapshot
+	Live            Kind = iota
+	liveDirect           // an open that bypasses the page cache
+	Listing              // an open of a directory that can change
+	Found                // a finder's open
+	Past                 // an earlier version, a deleted file, a list of snapshots, or a possibly stale answer about a snapshot
+	Snapshot             // a file of a snapshot, or the attributes of a directory there
+	SnapshotListing      // an open of such a directory
 )
 
-// Terms decides every time-out and flag that the mount gives.
+// Terms decides every time-out and flag that the mount gives, but for a look-up in a snapshot: see Loan.
 func (kind Kind) Terms() Terms {
 	switch kind {
-	case Live, Snapshot: // without the flag the kernel would drop pages that are current, and that may be pinned
+	case Live: // without the flag the kernel would drop pages that are current, and that may be pinned
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	case liveDirect:
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_DIRECT_IO}
 	case Found:
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	case Snapshot: // whoever has the node is given its attributes with no check
+		return Terms{Attrs: LoanTerm, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	case SnapshotListing:
+		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_CACHE_DIR}
 	default:
 		return Terms{}
 	}

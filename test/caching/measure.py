@@ -1,0 +1,202 @@
+#!/usr/bin/env python3
+"""Times reading at a centre, on a grid that it starts and removes.
+
+usage: measure.py TWINFS snapshot TREE | busy | huge ENTRIES... | shuffled
+
+TREE is a folder that has a copy of the package numpy, for the Python that runs this.
+"""
+
+import multiprocessing
+import multiprocessing.synchronize
+import os
+import random
+import shutil
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+LIMIT = 20  # seconds for one command
+PAST_A_LOAN = 6  # seconds
+
+
+def twinfs(*args: str | Path) -> str:
+    return subprocess.run([sys.argv[1], *args], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@contextmanager
+def running(mounted: Path, *args: str | Path) -> Iterator[None]:
+    with subprocess.Popen([sys.argv[1], *args], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            while not os.path.ismount(mounted):
+                if process.poll() is not None:
+                    sys.exit(f"twinfs {args[0]} has ended")
+                time.sleep(0.1)
+            time.sleep(3)
+            yield
+        finally:
+            process.terminate()
+
+
+def ms(work: Callable[[], object]) -> float:
+    began = time.monotonic()
+    work()
+    return (time.monotonic() - began) * 1000
+
+
+def shell_ms(command: str, cwd: Path) -> float:
+    """Returns infinity for a command that passes the limit."""
+    began = time.monotonic()
+    status = subprocess.run(["timeout", str(LIMIT), "sh", "-c", command], cwd=cwd, stdout=subprocess.DEVNULL, check=False).returncode
+    if status not in (0, 124):
+        sys.exit(f"{command} failed")
+    return float("inf") if status else (time.monotonic() - began) * 1000
+
+
+def snapshot(mounts: Path, tree: str) -> None:
+    (mounts / "northgate/p").mkdir()
+    twinfs("quota", "set", "project", "/p", "--bytes", "10GiB")
+    twinfs("cp", "-a", tree, mounts / "northgate/p/env")
+    twinfs("snapshot", "create", "/p", "s")
+    time.sleep(PAST_A_LOAN)
+    frozen = mounts / "plain/p/.twinfs-snapshots/s/env"
+    jobs = {
+        "import": f"PYTHONPATH={{}} OPENBLAS_NUM_THREADS=1 {sys.executable} -B -c 'import numpy'",
+        "ls -lR": "ls -lR {}",
+        "cat": "find {} -name '*.py' -exec cat -- '{{}}' +",
+    }
+    bound = mounts / "bound"
+    bound.mkdir()
+    subprocess.run(["mount", "--bind", frozen, bound], check=True)
+    try:
+        for job, command in jobs.items():
+            times: list[float] = []
+            for place, path in {"local": tree, "snapshot": frozen, "bound": bound, "live": mounts / "other/p/env"}.items():
+                if place == "bound" and times[0] == float("inf"):
+                    continue
+                times = [shell_ms(command.format(path), mounts)]
+                if times[0] < LIMIT * 1000 / 4:
+                    times.append(statistics.median(shell_ms(command.format(path), mounts) for _ in range(3)))
+                if len(times) > 1 and place in ("snapshot", "bound"):
+                    time.sleep(PAST_A_LOAN)
+                    times.append(shell_ms(command.format(path), mounts))
+                print(f"{job}, {place}: first, again, after a pause, ms:", *(f"{t:.0f}" for t in times))
+    finally:
+        subprocess.run(["umount", bound], check=True)
+
+
+def keep_changing(path: Path, creates: bool, stop: multiprocessing.synchronize.Event) -> None:
+    count = 0
+    while not stop.wait(0.05):
+        count += 1
+        (path / f"log{count if creates else ''}").write_text(str(count))
+
+
+def probe_ms(path: Path) -> float:
+    """Returns the mean time for a miss and a read."""
+
+    def probe() -> None:
+        if (path / "absent").exists() or (path / "f").read_text() != "kept":
+            sys.exit("a wrong answer")
+
+    times, end = [], time.monotonic() + 4
+    while time.monotonic() < end:
+        times.append(ms(probe))
+        time.sleep(0.02)
+    return statistics.mean(times)
+
+
+def busy(mounts: Path) -> None:
+    for load in ("quiet", "overwriting", "creating"):
+        top = mounts / "northgate" / load
+        (top / "sub").mkdir(parents=True)
+        for path in (top, top / "sub"):
+            (path / "f").write_text("kept")
+        stop = multiprocessing.Event()
+        writer = multiprocessing.Process(target=keep_changing, args=(top, load == "creating", stop))
+        if load == "quiet":
+            stop.set()
+        writer.start()
+        for mount in ("plain", "centre"):
+            here = mounts / mount / load
+            probe_ms(here)
+            print(f"{load}, {mount}: there, below, ms: {probe_ms(here):.2f} {probe_ms(here / 'sub'):.2f}")
+        stop.set()
+        writer.join()
+
+
+def make_files(paths: list[Path], size: int) -> None:
+    with ThreadPoolExecutor(128) as threads:
+        list(threads.map(lambda path: path.write_bytes(random.Random(path.name).randbytes(size)), paths))
+
+
+def huge(mounts: Path, *counts: str) -> None:
+    for count in counts:
+        with tempfile.TemporaryDirectory() as source:
+            for i in range(int(count)):
+                os.mknod(f"{source}/result-{i:09}.dat")
+            twinfs("cp", "-r", source, mounts / "northgate" / count)
+        time.sleep(PAST_A_LOAN)
+        for mount, command in (("plain", "ls -f"), ("other", "du -s")):
+            print(f"{command} of {count}, ms: {shell_ms(f'{command} {count}', mounts / mount):.0f}")
+
+
+def read_checked(path: Path) -> int:
+    data = path.read_bytes()
+    if data != random.Random(path.name).randbytes(len(data)):
+        raise ValueError(f"wrong bytes in {path}")
+    return len(data)
+
+
+def shuffled(mounts: Path) -> None:
+    names = [f"d{i % 100}/{i}" for i in range(10_000)]
+    for i in range(100):
+        (mounts / f"northgate/d{i}").mkdir()
+    make_files([mounts / "northgate" / name for name in names], 24_000)
+    time.sleep(PAST_A_LOAN)
+
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        metrics = f"127.0.0.1:{spare.getsockname()[1]}"
+
+    def fetched() -> float:
+        with urllib.request.urlopen(f"http://{metrics}/metrics") as page:
+            return float(page.read().split(b'twinfs_content_cache_fetched_bytes_total{from="stores"} ')[1].split()[0])
+
+    for room in ("64MiB", "1GiB"):
+        with extra_mount(mounts / room, "--cache-memory", room, "--metrics", metrics), multiprocessing.Pool(4) as pool:
+            for epoch in (1, 2):
+                before, began = fetched(), time.monotonic()
+                read = sum(pool.map(read_checked, [mounts / room / name for name in random.sample(names, len(names))], 64))
+                print(f"cache of {room}, pass {epoch}: fetched/read {(fetched() - before) / read:.2f}, {time.monotonic() - began:.1f} s")
+
+
+@contextmanager
+def extra_mount(point: Path, *flags: str) -> Iterator[None]:
+    """The kernel checks no permissions there, as with a centre's credential. It does on the grid's own mounts."""
+    point.mkdir()
+    with running(point, "mount", point, "--credential", "admin", "--site", "northgate", "--lab-place", "centre", "--default-permissions=false", *flags):
+        yield
+
+
+def main() -> None:
+    grid = Path(tempfile.mkdtemp())
+    os.environ["TWINFS_CONFIG"] = str(grid / "cluster.toml")
+    mounts = grid / "mnt"
+    with (
+        running(mounts / "centre", "up", "--dir", grid, "--centres", "1", "--stores", "2"),
+        extra_mount(mounts / "plain"),
+        extra_mount(mounts / "other"),
+    ):
+        {"snapshot": snapshot, "busy": busy, "huge": huge, "shuffled": shuffled}[sys.argv[2]](mounts, *sys.argv[3:])
+    shutil.rmtree(grid)
+
+
+if __name__ == "__main__":
+    main()

@@ -322,3 +322,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [488. A directory by the page](488-a-directory-by-the-page.md).
 - [487. Callbacks by name](487-callbacks-by-name.md).
 - [490. The kernel keeps snapshots](490-the-kernel-keeps-snapshots.md).
+- [489. Guesses that are evicted unread](489-guesses-that-are-evicted-unread.md).

@@ -102,6 +102,7 @@ type block struct {
 	element *list.Element
 	awaited time.Time // until when it may not be evicted
 	busy    bool      // its data is being fetched, or written to the disk
+	passing bool      // see Pass
 	guesser *Ledger   // if it was fetched on a guess, until it is read
 }
 
@@ -307,7 +308,8 @@ func (c *Cache) used(b *block, upTo int64) {
 	defer c.mu.Unlock()
 	b.guesser.add(-b.size / usedPerWasted)
 	b.awaited, b.guesser = time.Time{}, nil
-	if b.blob.Size > Large && (b.size == Small || b.size == Large && upTo == b.end()) {
+	if b.passing && upTo == b.end() || b.blob.Size > Large && (b.size == Small || b.size == Large && upTo == b.end()) {
+		b.passing = false
 		c.order.MoveToBack(b.element)
 	} else {
 		c.order.MoveToFront(b.element)

@@ -46,6 +46,19 @@ func (c *Cache) Guess(blob Blob, from Source, l *Ledger) (hadRoom bool) {
 	return b != nil
 }
 
+// Pass starts to fetch a small blob that is about to be read, as part of a set that does not fit. Once it has been read to its end, it
+// is the next to be evicted. So the part of the set that is here stays for the next pass, where taking turns would keep almost none.
+func (c *Cache) Pass(blob Blob, from Source) {
+	if blob.Size > Whole {
+		return
+	}
+	if b := c.load(keyOf(blob, Large, 0), from); b != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		b.passing = true
+	}
+}
+
 // leaveGuess is for a block that leaves memory unread. It is wasted only once the disk has evicted it too.
 func (d *Disk) leaveGuess(k blockKey, l *Ledger) (kept bool) {
 	if !d.keeps(k) {

@@ -43,3 +43,15 @@ func TestOnlyGuessesThatAreEvictedUnreadRunUpADebt(t *testing.T) {
 		})
 	}
 }
+
+func TestBlobsThatPassThroughLeaveTheOthersInTheCache(t *testing.T) {
+	const size = 20_000
+	c, kept := New(4*size, nil), newStored(0, size)
+	want(t, "the first read", kept.fetches(t, c, 0, size), size)
+	for number := range uint64(20) {
+		s := newStored(1+number, size)
+		c.Pass(s.name, s)
+		want(t, "a blob that is read in two parts", s.fetches(t, c, 0, size/2)+s.fetches(t, c, size/2, size/2), size)
+	}
+	want(t, "the first blob again", kept.fetches(t, c, 0, size), 0)
+}

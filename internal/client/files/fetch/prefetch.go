@@ -66,7 +66,9 @@ func (p *Reader) ReadingIn(caller *wire.Caller, dir *wire.Ref, name string, firs
 	ledger := p.walkerOf(caller).noteRead(caller.GetUid())
 	missed := first.blob != nil && len(first.blob.Inline) == 0 && !p.cache.Has(first.name())
 	if missed {
-		ledger.NoteMiss(int64(first.blob.Size))
+		if ledger.NoteMiss(int64(first.blob.Size)); ledger.InDebt() {
+			p.cache.Pass(first.name(), first)
+		}
 	}
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
 	if credit := s.note(dir.GetIno(), caller.GetUid(), first.ino, name, missed, ledger.InDebt()); credit > 0 {

@@ -27,3 +27,21 @@ Seed 7 of the whole-grid simulation gave the same trace before and after, byte f
 
 A few steps changed places, with no wait between them. A file now joins the mount's set of writable files just before it joins its node's, and leaves it just after. `test/posix` and `test/differential` passed in their short forms, on top of entries 486 to 490.
 Their long forms were begun on a machine with a load of over 200, and stopped unfinished after 21 minutes.
+
+On top of those entries, the long forms of `test/posix`, `test/writebehind`, `test/freshness` and `test/leases` later passed. So did 120 of the 600 long cases of `test/differential`, which were all that were run, and twelve seeds of the simulation.
+One new test in `test/caching` failed once under load. It allowed no request at all in a round, though reading its metrics could outlast the mount's lease. It now allows five, where an uncached round makes over a hundred.
+
+## Where reading at a local disk's speed stands
+
+**Done:** this entry, [snapshots in the mount's cache](486-snapshots-in-the-mounts-cache.md), [callbacks by name](487-callbacks-by-name.md), [huge directories](488-a-directory-by-the-page.md),
+[sets larger than the cache](489-guesses-that-are-evicted-unread.md), and [loans of snapshots to the kernel](490-the-kernel-keeps-snapshots.md). The first two of those five need protocol 8.
+
+**Not done:**
+
+- `twinfs immutable`, and a mount of one frozen tree. Entry 490 says what they need.
+- Any lending in live trees.
+- Where the kernel checks permissions, a `stat` still costs a round trip for each busy directory on its path (487).
+- A revocation or a deletion does not empty the kernel's cache. Its names run out within 5 s (490).
+- Not run: an older kernel, the race detector, a directory of a million names, a grid that is halfway through an upgrade, and the main job at full size.
+
+**Next:** run those, and all of `.ci/run`. Then build `twinfs immutable` on `kernelcache.Loan`.

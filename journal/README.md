@@ -332,3 +332,9 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [478. Lanes](478-lanes.md).
 - [479. Fewer passes over a byte](479-fewer-passes-over-a-byte.md).
 - [480. Cached blocks with holes](480-blocks-with-holes.md).
+- [485. One owner for the kernel's cache](485-one-owner-for-the-kernels-cache.md).
+- [486. Snapshots in the mount's cache](486-snapshots-in-the-mounts-cache.md).
+- [488. A directory by the page](488-a-directory-by-the-page.md).
+- [487. Callbacks by name](487-callbacks-by-name.md).
+- [490. The kernel keeps snapshots](490-the-kernel-keeps-snapshots.md).
+- [489. Guesses that are evicted unread](489-guesses-that-are-evicted-unread.md).

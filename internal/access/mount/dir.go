@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -56,12 +57,11 @@ func (l *live) openDir(c *call) (listing, error) {
 	s.losses = fs.router.Leases().Losses().Mark()
 	s.note(stale || reply.Stale)
 	fs.untold.take(c.from.Pid) // the stream has it
-	if n.Streams.Add(1) == 1 {
-		n.lister.Store(c.from.Pid)
-	}
-	c.inKernel(n).dropACLs()
+	c.inKernel(n).OpenedDir(n.Streams.Add(1) == 1)
 	return s, nil
 }
+
+func (*dirStream) terms() kernelcache.Terms { return kernelcache.Listing.Terms() }
 
 func (s *dirStream) release() {
 	s.node.Streams.Add(-1)

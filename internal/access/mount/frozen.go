@@ -18,14 +18,14 @@ type frozenFlag struct {
 }
 
 // stateXattr answers for the generation and the flag. It returns nil for any other attribute.
-func (f *frozenFlag) stateXattr(c *call, a *wire.Attr, name string, room int) []byte {
+func (f *frozenFlag) stateXattr(c *call, a *wire.Attr, name string, room int, stale bool) []byte {
 	c.fs.untold.beginGetXattr(c, name, room)
 	switch {
 	case name == generationXattr:
 		return strconv.AppendUint(nil, a.Generation, 10)
 	case name != staleXattr:
 		return nil
-	case c.fs.untold.takeUntoldFlag(c, c.systemCall(), a) || f.stale.Load() || f.staleOpens.Load() > 0:
+	case c.fs.untold.takeUntoldFlag(c, c.systemCall(), a) || stale || f.staleOpens.Load() > 0:
 		return []byte("1")
 	}
 	return []byte("0")
@@ -59,10 +59,10 @@ func (f *frozenFlag) opened(c *call, handle *files.Handle, size uint64) *frozenF
 }
 
 func (f *frozenFile) read(c *call, t transfer, into []byte) (int, error) {
-	if t.offset >= f.size { // a version that was empty is read through a handle on its present contents
+	if t.Offset >= f.size { // a version that was empty is read through a handle on its present contents
 		return 0, nil
 	}
-	read, err := f.handle.ReadAt(c, into, int64(t.offset))
+	read, err := f.handle.ReadAt(c, into, int64(t.Offset))
 	return read, files.BeyondReach(err, f.stale)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/history"
@@ -26,7 +27,7 @@ import (
 type past struct {
 	fs     *fileSystem
 	nodes  pastTable
-	recent foundCache[found]
+	recent foundCache
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.
@@ -205,22 +206,23 @@ func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error
 	return nil
 }
 
-func (s *pastStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
-func (s *pastStream) release()           {}
+func (s *pastStream) sync(c *call) error       { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
+func (s *pastStream) release()                 {}
+func (s *pastStream) terms() kernelcache.Terms { return kernelcache.Past.Terms() }
 
-func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
+func (p *past) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, error) {
 	n, flags := p.nodes.get(c.nodeID), openFlags(kernelFlags)
 	if flags.Write {
-		return nil, caching{}, errReadOnly
+		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	handle, err := n.open(c, flags)
 	if errors.Is(err, wire.Gone) {
 		p.recent.clear()
 	}
 	if err != nil {
-		return nil, caching{}, err
+		return nil, kernelcache.Terms{}, err
 	}
-	return n.opened(c, handle, n.Attr.Size), caching{}, nil
+	return n.opened(c, handle, n.Attr.Size), kernelcache.Past.Terms(), nil
 }
 
 // open fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
@@ -249,7 +251,7 @@ func (p *past) access(c *call, mask uint32) error {
 // getXattr shows the file's attributes as they are now, since no earlier ones are kept.
 func (p *past) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := p.nodes.get(c.nodeID)
-	switch value := n.stateXattr(c, n.Attr, name, room); {
+	switch value := n.stateXattr(c, n.Attr, name, room, n.stale.Load()); {
 	case value != nil:
 		return value, nil
 	case name == capabilityXattr:

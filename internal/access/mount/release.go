@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 )
 
 // A release is a version of Linux. The zero one is a simulated kernel's, which is just what its protocol says.
@@ -30,13 +32,12 @@ func (r release) isBefore(major, minor int) bool {
 	return r != release{} && cmp.Or(cmp.Compare(r.major, major), cmp.Compare(r.minor, minor)) < 0
 }
 
-// learnLocking finds out how the kernel locks, which no flag tells. Vendors give old kernels a newer FUSE protocol
+// locking says how the kernel locks, which no flag tells. Vendors give old kernels a newer FUSE protocol
 // without the rest of its release. So both must be new enough, and otherwise the mount takes the way that suits every kernel.
-func (fs *fileSystem) learnLocking(settings *fuse.InitIn) {
+// Before Linux 5.11, asking which system call a caller is in needs a lock that exec holds during look-ups.
+func (r release) locking(settings *fuse.InitIn) (seeSyscall bool, pages kernelcache.Locking) {
 	has := func(protocol uint32, major, minor int) bool {
-		return settings.SupportsVersion(7, protocol) && !fs.linux.isBefore(major, minor)
+		return settings.SupportsVersion(7, protocol) && !r.isBefore(major, minor)
 	}
-	fs.seeSyscall = has(33, 5, 11) // before that, the question needs a lock that exec holds during look-ups
-	fs.unlocksWritten = has(34, 5, 14)
-	fs.awaitsWriteBack = fs.direct && has(44, 6, 16)
+	return has(33, 5, 11), kernelcache.Locking{UnlocksWritten: has(34, 5, 14), AwaitsWriteBack: has(44, 6, 16)}
 }

@@ -22,9 +22,8 @@ func TestX4509ANewerProtocolInAnOldKernelSaysNothingOfItsLocks(t *testing.T) {
 		{"7.3.0", 32, [3]bool{}},
 	} {
 		linux, err := parseRelease(c.release)
-		fs := &fileSystem{linux: linux, direct: true}
-		fs.learnLocking(&fuse.InitIn{Major: 7, Minor: c.protocol})
-		if got := [3]bool{fs.seeSyscall, fs.unlocksWritten, fs.awaitsWriteBack}; err != nil || got != c.want {
+		seeSyscall, pages := linux.locking(&fuse.InitIn{Major: 7, Minor: c.protocol})
+		if got := [3]bool{seeSyscall, pages.UnlocksWritten, pages.AwaitsWriteBack}; err != nil || got != c.want {
 			t.Errorf("%s with protocol 7.%d: %v and %v, want %v", c.release, c.protocol, got, err, c.want)
 		}
 	}

@@ -1,11 +1,13 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/leases"
@@ -17,9 +19,8 @@ import (
 // It has nodes of its own because a file has the same inode in a snapshot as in the present. In the live tree,
 // the two would share pages, locks and unsaved bytes. See journal/245-snapshots-through-every-way-in.md.
 type snapshots struct {
-	fs     *fileSystem
-	nodes  snapshotTable
-	recent foundCache[*wire.Attr]
+	fs    *fileSystem
+	nodes snapshotTable
 }
 
 // withSnapshots is the live tree, with the way into the snapshots.
@@ -33,15 +34,9 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 		return w.live.lookup(c, name)
 	}
 	s, top := w.snapshots, c.node()
-	// A remembered answer lets nobody in, since each step from the list on is put to a server.
-	list, stale, err := s.recent.find(foundKeyOf(c, top.ID, top.Ino, name), func() (*wire.Attr, bool, error) {
-		a, stale, err := lookUpIn(c, top.ref(), name)
-		if errors.Is(err, wire.NotFound) || err == nil && a.Snapshot == 0 {
-			err = errOrdinaryName
-		}
-		return a, stale, err
-	})
-	if errors.Is(err, errOrdinaryName) {
+	reply, err := c.do(lookUpIn(c.caller(), top.ref(), name))
+	list, stale := reply.GetAttr(), reply.GetStale()
+	if errors.Is(err, wire.NotFound) || err == nil && list.Snapshot == 0 { // it is no project's top, or has a file of that name
 		return w.live.lookup(c, name)
 	} else if err != nil {
 		return stat{}, inDir(err)
@@ -50,17 +45,14 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(top.Ino, list)
+	n := s.nodes.remember(top.Ino, list, nil)
 	n.parentNumber.Store(wire.ShownIno(top.Ino))
 	n.stale.Store(stale || stalePath)
 	return s.statOf(n, list), nil
 }
 
-var errOrdinaryName = errors.New("the directory is no project's top, or has a file of that name")
-
-func lookUpIn(c *call, dir *wire.Ref, name string) (found *wire.Attr, stale bool, err error) {
-	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}})
-	return reply.GetAttr(), reply.GetStale(), err
+func lookUpIn(who *wire.Caller, dir *wire.Ref, name string) *wire.Request {
+	return &wire.Request{Caller: who, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}}
 }
 
 func (s *snapshots) changes() changes             { return readOnly{} }
@@ -70,55 +62,64 @@ func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.
 
 // statOf shows one link for the list, which tells find not to count on that number.
 func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
-	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink}
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: n.kind(kernelcache.Snapshot).Terms()}
 	if n.isList() {
 		shown.links = 1
 	}
 	return shown
 }
 
-// lookup always asks about a snapshot's own name, which can be deleted and given again.
-//
-// In a snapshot that has been deleted it fails with ESTALE. With ENOENT, rsync and tar would take the file for
-// one that has merely vanished, and readdir would end a listing in silence.
-func (s *snapshots) lookup(c *call, name string) (_ stat, err error) {
+// lookup fails with ESTALE in a snapshot that has been deleted. With ENOENT, rsync and tar would take
+// the file for one that has merely vanished, and readdir would end a listing in silence.
+func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	dir := s.nodes.get(c.nodeID)
-	ask := func() (*wire.Attr, bool, error) { return lookUpIn(c, dir.ref(), name) }
-	var a *wire.Attr
-	var stale bool
-	if dir.isList() {
-		a, stale, err = ask()
-	} else {
-		a, stale, err = s.recent.find(foundKeyOf(c, dir.id, dir.key.ino, name), ask)
+	step := kernelcache.Step{By: c.caller(), Began: leaseclock.Now()}
+	if !dir.isList() {
+		step.Dir = dir.found.Load()
+	}
+	reply, err := c.do(lookUpIn(step.By, dir.ref(), name))
+	step.Found, step.Stale = reply.GetAttr(), reply.GetStale() || dir.isStale()
+	if errors.Is(err, wire.NotFound) && !dir.isList() {
+		if terms := dir.of.loan.Terms(step); terms.Name > 0 {
+			return stat{terms: terms}, nil
+		}
 	}
 	if err != nil {
 		return stat{}, err
 	}
-	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), a)
+	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), step.Found)
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(dir.key.top, a)
+	n := s.nodes.remember(dir.key.top, step.Found, s.loanOf)
 	n.plantedFor.set(c.from.Uid, planted)
+	n.foundAt.Store(&snapshotPlace{dir, name})
 	n.parentNumber.Store(dir.found.Load().ShownIdentity())
-	n.stale.Store(stale || dir.stale.Load())
-	return s.statOf(n, a), nil
+	if dir.isList() {
+		n.of.stalePath.Store(step.Stale)
+	}
+	n.stale.Store(step.Stale)
+	shown := s.statOf(n, step.Found)
+	shown.terms = n.of.loan.Terms(step)
+	return shown, nil
+}
+
+// loanOf returns a new loan of the snapshot that has some top.
+func (s *snapshots) loanOf(top *wire.Ref) *kernelcache.Loan {
+	return s.fs.cache.NewLoan(func(ctx context.Context, who *wire.Caller) bool {
+		reply, err := s.fs.router.Do(ctx, &wire.Request{Caller: who, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: top}}})
+		return err == nil && !reply.Stale
+	})
 }
 
 func (s *snapshots) stat(c *call, _ bool) (stat, error) {
 	n := s.nodes.get(c.nodeID)
-	if a := n.found.Load(); a.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return s.statOf(n, a), nil
-	}
-	if a := n.described.Load(); a != nil {
-		return s.statOf(n, a), nil
+	if !n.isList() {
+		return s.statOf(n, n.found.Load()), nil
 	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref()}}})
 	if err != nil {
 		return stat{}, err
-	}
-	if !reply.Stale && !n.isList() {
-		n.described.Store(reply.Attr)
 	}
 	return s.statOf(n, reply.Attr), nil
 }
@@ -142,7 +143,7 @@ func (s *snapshots) readlink(c *call) ([]byte, error) {
 func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := s.nodes.get(c.nodeID)
 	a := n.found.Load()
-	switch value := n.stateXattr(c, a, name, room); {
+	switch value := n.stateXattr(c, a, name, room, n.isStale()); {
 	case value != nil:
 		return value, nil
 	case name == sitesXattr:
@@ -161,29 +162,38 @@ func (s *snapshots) listXattr(c *call) ([][]byte, error) {
 	return nil, nil
 }
 
-func (s *snapshots) open(c *call, kernelFlags uint32) (file, caching, error) {
+func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, error) {
 	n, flags := s.nodes.get(c.nodeID), openFlags(kernelFlags)
 	if flags.Write || kernelFlags&unix.O_TRUNC != 0 {
-		return nil, caching{}, errReadOnly
+		return nil, kernelcache.Terms{}, errReadOnly
 	}
 	a := n.found.Load()
-	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Stale: n.stale.Load()})
+	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Frozen: true, Stale: n.isStale()})
 	if err == nil && (handle.Attr().Generation != a.Generation || handle.Attr().Size != a.Size) {
 		handle.Discard()
 		err = wire.Errorf(wire.Gone, "the file is not the one that was found")
 	}
-	if errors.Is(err, wire.Gone) { // the kernel looks the path up again
-		s.recent.clear()
-	}
 	if err != nil {
-		return nil, caching{}, err
+		return nil, kernelcache.Terms{}, err
 	}
-	return n.opened(c, handle, a.Size), caching{keepPages: true}, nil
+	return snapshotFile{n.opened(c, handle, a.Size), n}, kernelcache.Snapshot.Terms(), nil
+}
+
+// A snapshotFile is an open file of a snapshot, whose neighbours may be fetched ahead.
+type snapshotFile struct {
+	*frozenFile
+	node *snapshotNode
+}
+
+func (f snapshotFile) read(c *call, t transfer, into []byte) (int, error) {
+	if t.Offset == 0 {
+		f.handle.ReadingUnder(f.node.lineage(), f.node.foundAt.Load().name)
+	}
+	return f.frozenFile.read(c, t, into)
 }
 
 // A snapshotStream is an open directory of a snapshot, which is listed a page at a time.
 type snapshotStream struct {
-	tree   *snapshots
 	dir    *snapshotNode
 	losses leases.Mark
 
@@ -193,7 +203,7 @@ type snapshotStream struct {
 
 // openDir checks the right to list by fetching the first page.
 func (s *snapshots) openDir(c *call) (listing, error) {
-	stream := &snapshotStream{tree: s, dir: s.nodes.get(c.nodeID)}
+	stream := &snapshotStream{dir: s.nodes.get(c.nodeID)}
 	stream.losses = s.fs.router.Leases().Losses().Mark()
 	if err := stream.list(c, dots, func(dirEntry) bool { return false }); err != nil {
 		return nil, err
@@ -220,23 +230,25 @@ func (s *snapshotStream) list(c *call, offset uint64, add func(dirEntry) bool) e
 		})
 }
 
-// readPage keeps the entries' attributes, so that a program which walks the tree needs no request for each.
+// readPage also tells the engine of a first page, so that it can fetch ahead of a program that walks a tree.
 func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry, more bool, err error) {
-	dir, asked := s.dir, leaseclock.Now()
-	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: dir.ref(), After: after, Attrs: true}}})
+	dir := s.dir
+	list := &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: dir.ref(), After: after}}}
+	reply, err := c.askWithGroups(list)
 	if err != nil {
 		return nil, false, err
 	}
 	if reply.Stale {
 		dir.stale.Store(true)
-		return reply.Entries, reply.More, nil
 	}
-	for _, e := range reply.Entries {
-		if e.Attr.GetSignature() != 0 { // or else the directory may not be searched
-			s.tree.recent.put(foundKeyOf(c, dir.id, dir.key.ino, string(e.Name)), e.Attr, asked)
-		}
+	if len(after) == 0 && !dir.isList() {
+		c.fs.engine.Listed(list.Caller, dir.key.ino, dir.lineage()[0], reply.Entries)
 	}
 	return reply.Entries, reply.More, nil
+}
+
+func (s *snapshotStream) terms() kernelcache.Terms {
+	return s.dir.kind(kernelcache.SnapshotListing).Terms()
 }
 
 func (s *snapshotStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }

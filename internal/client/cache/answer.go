@@ -46,7 +46,7 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.useToRead(now)
-	reply, listing := c.answer(now, k, req), c.noteWalk(k, req)
+	reply, listing := c.answer(now, k, req), c.noteLookup(k, req)
 	if reply != nil && began.Before(c.lease.end) {
 		c.stats.Hits++
 		return Result{Reply: reply, Listing: listing}
@@ -56,22 +56,22 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 
 // verdictIsLate reports whether the very answer that is wanted has long been waiting for its callbacks.
 func (c *Cache) verdictIsLate(now time.Time, k key) bool {
-	it := cmp.Or(c.items[k], c.items[key{k.who.whateverGroups(), k.question, k.ino, k.detail}])
+	it := cmp.Or(c.items[k], c.items[key{k.who.whateverGroups(), k.question, k.inode, k.detail}])
 	return it != nil && (c.lease.slow(now) || now.Sub(it.asked) >= slowAfter) && it.awaitsVerdict()
 }
 
 func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
 	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
-		if it := c.items[key{who, k.question, k.ino, k.detail}]; c.usable(it) {
+		if it := c.items[key{who, k.question, k.inode, k.detail}]; c.usable(it) {
 			return it.repeat(now, req)
 		}
 		if k.question == wire.AsksLookup && len(req.GetLookup().Names) == 1 {
-			if reply := c.search(directory{who, k.ino}, req.GetLookup().Names[0]); reply != nil {
+			if reply := c.search(directory{who, k.inode}, req.GetLookup().Names[0]); reply != nil {
 				return reply
 			}
 		}
 	}
-	for _, m := range c.inodes[k.ino] {
+	for _, m := range c.inodes[k.inode] {
 		if k.who.mayUse(m.key.who) && c.usable(m.item) && m.covers() {
 			if reply := m.infer(now, k); reply != nil {
 				return reply
@@ -106,16 +106,15 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 	if !wire.PlainName(name) {
 		return nil
 	}
-	for _, page := range c.pages[dir] {
-		at, found := page.find(name)
-		within := string(name) > page.key.detail && (at < len(page.entries) || !page.reply.More)
-		switch {
-		case !within || !c.usable(page):
-		case !found:
-			return notFound
-		case mention{page, page.entries[at]}.covers():
-			return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
-		}
+	page := c.pageBefore(dir, name)
+	if page == nil || !page.reaches(name) || !c.usable(page) {
+		return nil
+	}
+	switch at, found := page.find(name); {
+	case !found:
+		return notFound
+	case mention{page, page.entries[at]}.covers():
+		return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
 	}
 	return nil
 }

@@ -10,11 +10,11 @@ import (
 // A directory's first visit is fetched in bulk: one listing brings the names, attributes and
 // layouts, and also answers for the names that are absent.
 const (
-	// maxPages is how many pages of one directory are fetched so.
-	maxPages = 32
 	// A page is fetched unasked after this many look-ups have had to go to a server.
 	missesForFirstPage = 2
 	missesForNextPage  = 64
+	// maxCounted bounds the directories of one snapshot whose misses are counted.
+	maxCounted = 1 << 12
 )
 
 // Widen returns the request to send for a read that the cache could not answer. It may also
@@ -25,14 +25,14 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	defer c.mu.Unlock()
 	if k.question == wire.NotCached || c.epoch == 0 {
 		if op := req.GetOpen(); op.GetHeld() != nil {
-			c.doubtLayout(op.File.GetIno())
+			c.doubtLayout(inodeOf(op.File))
 		}
 		return req, nil
 	}
 	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Delegated: req.Delegated, Op: req.Op, ToCache: true}
-	dir, entries := directory{k.who, k.ino}, wire.EntriesSubject(k.ino)
+	dir, entries := directory{k.who, k.inode}, k.entriesSubject()
 	switch cb := c.bySubject[entries]; {
-	case k.question == wire.AsksEntries && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
+	case k.question == wire.AsksEntries && cb == nil && c.isUnsettled(now, entries):
 		return req, nil
 	case k.question == wire.AsksEntries:
 		op := req.GetReadDir()
@@ -42,51 +42,32 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	case k.question == wire.AsksLookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
-		cb.misses++
-		if cb.misses%missesForNextPage == missesForFirstPage {
-			listing = c.nextPage(dir, req.Caller, op.Dir)
+		if misses := cb.noteMiss(k.ino); misses%missesForNextPage == missesForFirstPage {
+			listing = c.pageFor(dir, req, misses/missesForNextPage)
 		}
 	}
 	return wider, listing
 }
 
-func (c *Cache) livePages(dir directory) []*item {
-	for _, page := range c.pages[dir] {
-		if anyGone(page.restsOn) {
-			c.evict(page)
-		}
+// noteMiss counts a look-up in one of the directories that the callback covers.
+func (cb *callback) noteMiss(dir uint64) (misses int) {
+	if cb.misses == nil || len(cb.misses) >= maxCounted {
+		cb.misses = map[uint64]int{}
 	}
-	return c.pages[dir]
-}
-
-// nextPage returns the request for the first page that the cache lacks, or nil.
-func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wire.Request {
-	var after []byte
-	c.livePages(dir)
-	for range maxPages {
-		page := c.items[key{dir.who, wire.AsksEntries, dir.ino, string(after)}]
-		switch {
-		case page == nil:
-			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true, Lean: true}
-			return &wire.Request{Caller: caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
-		case !page.reply.More || len(page.entries) == 0:
-			return nil
-		}
-		after = page.entries[len(page.entries)-1].Name
-	}
-	return nil
+	cb.misses[dir]++
+	return cb.misses[dir]
 }
 
 // doubtLayout is for a file whose reader is asking again where its bytes are. Layouts change
 // with no recall, and grants run out, so the next open had better ask too.
-func (c *Cache) doubtLayout(ino uint64) {
-	for _, m := range c.inodes[ino] {
+func (c *Cache) doubtLayout(file inode) {
+	for _, m := range c.inodes[file] {
 		if m.key.question == wire.AsksOpen && c.items[m.key] == m.item {
 			c.evict(m.item)
 		}
 	}
-	for i, m := range c.inodes[ino] {
-		c.inodes[ino][i].entry = &wire.Entry{Attr: m.entry.Attr, Target: m.entry.Target}
+	for i, m := range c.inodes[file] {
+		c.inodes[file][i].entry = &wire.Entry{Attr: m.entry.Attr, Target: m.entry.Target}
 	}
 }
 
@@ -100,9 +81,12 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 		ino := p.Ref.GetIno()
 		if p.Does(wire.TakesName) {
 			find := &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: p.Ref, Names: [][]byte{p.Name}}}}
-			if found := c.answer(now, key{personOf(req.Caller), wire.AsksLookup, ino, string(p.Name)}, find).GetAttr(); found != nil {
+			if found := c.answer(now, key{personOf(req.Caller), wire.AsksLookup, inodeOf(p.Ref), string(p.Name)}, find).GetAttr(); found != nil {
 				c.changingSubject(now, wire.InodeSubject(found.Ino))
 			}
+		}
+		if p.Does(wire.GivesName) {
+			c.changingSubject(now, wire.AbsenceSubject(ino, p.Name))
 		}
 		if p.Does(wire.WritesEntries) {
 			c.changingSubject(now, wire.EntriesSubject(ino))
@@ -112,7 +96,11 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 			c.changingInode(now, ino)
 		}
 	}
+	if create := req.GetCreate(); create.GetHold() {
+		c.changingSubject(now, wire.ShutSubject(create.Dir.GetIno()))
+	}
 	for _, dir := range e.Takes {
+		c.changingSubject(now, wire.ShutSubject(dir.GetIno()))
 		c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
 		c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
 	}
@@ -120,7 +108,7 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 
 func (c *Cache) changingInode(now time.Time, ino uint64) {
 	c.changingSubject(now, wire.InodeSubject(ino))
-	for _, m := range c.inodes[ino] {
+	for _, m := range c.inodes[inode{ino: ino}] {
 		if a := m.entry.Attr; !isDir(a) && a.Nlink == 1 {
 			if i := slices.IndexFunc(m.restsOn, func(cb *callback) bool { return cb.subject.IsEntries() }); i >= 0 {
 				c.changingSubject(now, m.restsOn[i].subject)

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"bytes"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"unsafe"
 
@@ -12,8 +14,9 @@ import (
 
 const (
 	// fewWrites is how many writes are quicker to search one by one than to index.
-	fewWrites = 12
-	mostKept  = 4096 // by Restart
+	fewWrites   = 16
+	usualWrites = 8
+	mostKept    = 4096 // by Restart
 )
 
 // A Draft is a Txn that collects its writes on top of a Reader.
@@ -23,8 +26,8 @@ const (
 type Draft struct {
 	base    Reader
 	writes  []write                 // one for each key, in order of arrival
-	byKey   map[string]int          // into writes; nil while there are few
-	inOrder *btree.Map[string, int] // likewise; nil until the first Scan
+	byHash  []int32                 // a hash table of one more than each write's index; nil while there are few
+	inOrder *btree.Map[string, int] // into writes; nil until the first Scan
 	size    int
 
 	speculation *Speculation // nil unless the draft is part of one
@@ -34,6 +37,7 @@ type Draft struct {
 type write struct {
 	key   []byte
 	value []byte // nil is a delete
+	hash  Hash   // of the key
 }
 
 // text spares a copy of the key, which its owner has promised not to change.
@@ -61,30 +65,62 @@ func (d *Draft) asDraft() *Draft { return d }
 // Restart empties the draft and puts it on another base, keeping the room that it had.
 func (d *Draft) Restart(base Reader) {
 	clear(d.writes)
-	clear(d.byKey)
+	clear(d.byHash)
 	d.base, d.writes, d.inOrder, d.size = base, d.writes[:0], nil, 0
 	if cap(d.writes) > mostKept {
-		d.writes, d.byKey = nil, nil
+		d.writes, d.byHash = nil, nil
 	}
 }
 
-func (d *Draft) find(key []byte) (int, bool) {
-	if d.byKey != nil {
-		i, ok := d.byKey[string(key)]
-		return i, ok
+// find returns the write to a key, or nil.
+func (d *Draft) find(key []byte, hash Hash) *write {
+	if d.byHash == nil {
+		for i := range d.writes {
+			if w := &d.writes[i]; w.hash == hash && bytes.Equal(w.key, key) {
+				return w
+			}
+		}
+		return nil
 	}
-	for i := range d.writes {
-		if bytes.Equal(d.writes[i].key, key) {
-			return i, true
+	for slot := d.firstSlot(hash); d.byHash[slot] != 0; slot = d.nextSlot(slot) {
+		if w := &d.writes[d.byHash[slot]-1]; w.hash == hash && bytes.Equal(w.key, key) {
+			return w
 		}
 	}
-	return 0, false
+	return nil
+}
+
+// slotSeed keeps a client from choosing names that crowd one part of the table.
+var slotSeed = rand.Uint64() | 1
+
+func (d *Draft) firstSlot(hash Hash) int {
+	slot, _ := bits.Mul64(uint64(hash)*slotSeed, uint64(len(d.byHash)))
+	return int(slot)
+}
+
+func (d *Draft) nextSlot(slot int) int { return (slot + 1) & (len(d.byHash) - 1) }
+
+// index enters the last write in the hash table, which it keeps at most half full.
+func (d *Draft) index() {
+	from := len(d.writes) - 1
+	if 2*len(d.writes) > len(d.byHash) {
+		d.byHash, from = make([]int32, max(4*len(d.byHash), 64)), 0
+	}
+	for i := from; i < len(d.writes); i++ {
+		slot := d.firstSlot(d.writes[i].hash)
+		for d.byHash[slot] != 0 {
+			slot = d.nextSlot(slot)
+		}
+		d.byHash[slot] = int32(i + 1)
+	}
 }
 
 // Get implements Reader.
 func (d *Draft) Get(key []byte) ([]byte, bool) {
-	if i, ok := d.find(key); ok {
-		return d.writes[i].value, d.writes[i].value != nil
+	if len(d.writes) > 0 {
+		if w := d.find(key, HashOf(key)); w != nil {
+			return w.value, w.value != nil
+		}
 	}
 	return d.base.Get(key)
 }
@@ -135,48 +171,43 @@ func (d *Draft) between(lo, hi []byte) (found []write) {
 }
 
 // Put implements Txn.
-func (d *Draft) Put(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	d.write(write{mustBeValid(key), value})
-}
+func (d *Draft) Put(key, value []byte) { d.write(newWrite(key, notNil(value))) }
 
 // Delete implements Txn.
-func (d *Draft) Delete(key []byte) { d.write(write{mustBeValid(key), nil}) }
+func (d *Draft) Delete(key []byte) { d.write(newWrite(key, nil)) }
 
-// mustBeValid fails the one transaction that is at fault, before it has joined others in a
+func notNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+// newWrite fails the one transaction that is at fault for a reserved key, before it has joined others in a
 // record that no server could take.
-func mustBeValid(key []byte) []byte {
+func newWrite(key, value []byte) write {
 	if !ValidKey(key) {
 		invariant.Panicf("a transaction wrote the reserved key %q", string(key))
 	}
-	return key
+	return write{key, value, HashOf(key)}
 }
 
 func (d *Draft) write(w write) {
-	if i, ok := d.find(w.key); ok {
-		d.size += len(w.value) - len(d.writes[i].value)
-		d.writes[i].value = w.value
+	if earlier := d.find(w.key, w.hash); earlier != nil {
+		d.size += len(w.value) - len(earlier.value)
+		earlier.value = w.value
 		return
 	}
 	d.size += len(w.key) + len(w.value) + 6 // the lengths take no more, as a rule
-	i := len(d.writes)
-	switch {
-	case d.writes == nil:
-		d.writes = make([]write, 0, fewWrites)
-	case i == fewWrites && d.byKey == nil:
-		d.byKey = make(map[string]int, cap(d.writes))
-		for i, earlier := range d.writes {
-			d.byKey[earlier.text()] = i
-		}
+	if d.writes == nil {
+		d.writes = make([]write, 0, usualWrites)
 	}
 	d.writes = append(d.writes, w)
-	if d.byKey != nil {
-		d.byKey[w.text()] = i
+	if d.byHash != nil || len(d.writes) > fewWrites {
+		d.index()
 	}
 	if d.inOrder != nil {
-		d.inOrder.Set(w.text(), i)
+		d.inOrder.Set(w.text(), len(d.writes)-1)
 	}
 }
 
@@ -186,8 +217,9 @@ func (d *Draft) Size() int { return d.size }
 // MergeInto repeats the draft's writes in tx. A draft on top of tx that is merged
 // only on success is a nested transaction.
 func (d *Draft) MergeInto(tx Txn) {
-	if d.differences > 0 {
-		draftOf(tx).differences += d.differences
+	if whole, ok := tx.(interface{ Merge(*Draft) }); ok {
+		whole.Merge(d)
+		return
 	}
 	for _, w := range d.writes {
 		if w.value == nil {
@@ -195,6 +227,14 @@ func (d *Draft) MergeInto(tx Txn) {
 		} else {
 			tx.Put(w.key, w.value)
 		}
+	}
+}
+
+// Merge is MergeInto with no need to hash the keys again. A Txn that embeds a Draft, and has its own Put, needs its own Merge.
+func (d *Draft) Merge(nested *Draft) {
+	d.differences += nested.differences
+	for _, w := range nested.writes {
+		d.write(w)
 	}
 }
 

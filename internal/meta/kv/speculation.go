@@ -103,7 +103,7 @@ func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
 		return nil
 	}
 	for _, w := range s.draft.writes {
-		if slices.Contains(s.theirReads, HashOf(w.key)) {
+		if slices.Contains(s.theirReads, w.hash) {
 			return nil
 		}
 	}
@@ -129,9 +129,9 @@ func (s *Speculation) add(d Difference) error {
 }
 
 // get reads the snapshot as the Differences have left it.
-func (s *Speculation) get(key []byte) (value []byte, ok, byDifference bool) {
-	for _, w := range slices.Backward(s.theirWrites) {
-		if bytes.Equal(w.key, key) {
+func (s *Speculation) get(key []byte, hash Hash) (value []byte, ok, byDifference bool) {
+	for i := len(s.theirWrites) - 1; i >= 0; i-- {
+		if w := &s.theirWrites[i]; w.hash == hash && bytes.Equal(w.key, key) {
 			return w.value, w.value != nil, true
 		}
 	}
@@ -143,12 +143,13 @@ func (s *Speculation) get(key []byte) (value []byte, ok, byDifference bool) {
 type watched Speculation
 
 func (w *watched) Get(key []byte) ([]byte, bool) {
-	value, ok, byDifference := (*Speculation)(w).get(key)
+	hash := HashOf(key)
+	value, ok, byDifference := (*Speculation)(w).get(key, hash)
 	if byDifference { // so no Difference so far may come out otherwise
 		w.reads = append(w.reads, w.theirReads...)
 		w.usesRecord = w.usesRecord || slices.ContainsFunc(w.differences, func(d difference) bool { return d.usesRecord })
 	} else {
-		w.reads = append(w.reads, HashOf(key))
+		w.reads = append(w.reads, hash)
 	}
 	return value, ok
 }
@@ -166,18 +167,19 @@ type inDifference Speculation
 func (t *inDifference) current() *difference { return &t.differences[len(t.differences)-1] }
 
 func (t *inDifference) Get(key []byte) ([]byte, bool) {
-	t.note(key)
-	value, ok, _ := (*Speculation)(t).get(key)
+	hash := HashOf(key)
+	t.note(hash)
+	value, ok, _ := (*Speculation)(t).get(key, hash)
 	return value, ok
 }
 
 // note counts a key as read by the present Difference.
-func (t *inDifference) note(key []byte) {
+func (t *inDifference) note(hash Hash) {
 	from := 0
 	if n := len(t.differences); n > 1 {
 		from = t.differences[n-2].reads
 	}
-	if hash := HashOf(key); !slices.Contains(t.theirReads[from:], hash) {
+	if !slices.Contains(t.theirReads[from:], hash) {
 		t.theirReads = append(t.theirReads, hash)
 	}
 }
@@ -188,18 +190,13 @@ func (t *inDifference) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	(*watched)(t).Scan(lo, hi, visit)
 }
 
-func (t *inDifference) Put(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	t.write(key, value)
-}
+func (t *inDifference) Put(key, value []byte) { t.write(newWrite(key, notNil(value))) }
 
-func (t *inDifference) Delete(key []byte) { t.write(key, nil) }
+func (t *inDifference) Delete(key []byte) { t.write(newWrite(key, nil)) }
 
-func (t *inDifference) write(key, value []byte) {
-	t.note(key)
-	t.theirWrites = append(t.theirWrites, write{mustBeValid(key), value})
+func (t *inDifference) write(w write) {
+	t.note(w.hash)
+	t.theirWrites = append(t.theirWrites, w)
 }
 
 // A Settlement holds a speculation's writes as they are in its turn. It can be used for one after another.

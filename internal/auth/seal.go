@@ -67,6 +67,12 @@ func (s *Seal) setKeys(keys [][]byte) {
 	s.keys.Store(&pools)
 }
 
+// A SealEdition stands for one set of keys. A seal that was accepted is so for as long as the edition is the same.
+type SealEdition struct{ keys *[]*sync.Pool }
+
+// Edition returns the present one.
+func (s *Seal) Edition() SealEdition { return SealEdition{s.keys.Load()} }
+
 func sumUnder(key *sync.Pool, p purpose, text string, numbers []uint64) [sealLength]byte {
 	w := key.Get().(*sealer)
 	defer key.Put(w)

@@ -95,6 +95,8 @@ type Env struct {
 	// KeepAs, unless it is zero, is the number under which a save keeps the generation that
 	// it replaces, as an earlier version. It is higher than any that the file has had.
 	KeepAs uint64
+	// FirstSummary, if set, is where a file's first save leaves what Summary would then return.
+	FirstSummary **wire.Layout
 }
 
 // Contents sums up a file's contents. The namespace keeps it in the inode. The
@@ -126,14 +128,17 @@ func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 // and remembers the first value that was unreadable, so that the rules need no
 // error check at every step.
 type txnContext struct {
-	r         kv.Reader
-	tx        kv.Txn // nil if the call only reads
-	stores    map[uint32]*Store
-	sums      *totals // nil unless the call has used them
-	sumsKnown bool    // they have been read; until then, sums is only what the call adds to them
-	troubles  *trouble
-	pageBytes int // read so far
-	err       error
+	r  kv.Reader
+	tx kv.Txn // nil if the call only reads
+	// shares says that the call changes no store, and so may use those that other calls have decoded (kv.Find).
+	shares      bool
+	firstStores [2]*Store
+	stores      map[uint32]*Store // the rest
+	sums        *totals           // nil unless the call has used them
+	sumsKnown   bool              // they have been read; until then, sums is only what the call adds to them
+	troubles    *trouble
+	pageBytes   int // read so far
+	err         error
 }
 
 func reading(r kv.Reader) *txnContext { return &txnContext{r: r} }

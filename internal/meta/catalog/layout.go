@@ -88,7 +88,11 @@ func (f *file) layout(sites wire.Sites, from uint64, room pageRoom) (*wire.Layou
 // Summary returns a layout that has only its version and sites.
 func Summary(r kv.Reader, env Env, ino uint64, c Contents) (*wire.Layout, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
-	return &wire.Layout{Version: f.version, Sites: uint32(f.sites(env)), Withheld: true}, f.close()
+	return f.summary(env), f.close()
+}
+
+func (f *file) summary(env Env) *wire.Layout {
+	return &wire.Layout{Version: f.version, Sites: uint32(f.sites(env)), Withheld: true}
 }
 
 // Sites returns the sites that hold the whole of a file's newest generation.

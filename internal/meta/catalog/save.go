@@ -20,6 +20,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
 	s.numberedLater = kv.IsSpeculative(tx) && c.Generation == 0 && len(uploads) == 1 && env.KeepAs == 0 && env.Sites == wire.BothSites && env.Parted == 0
+	s.shares = c.Generation == 0
 	var replaced []byte
 	if env.KeepAs != 0 {
 		replaced = s.asVersion()
@@ -45,6 +46,9 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		s.keep(env.KeepAs, 0, replaced)
 	}
 	s.commit(uploads)
+	if env.FirstSummary != nil && c.Generation == 0 {
+		*env.FirstSummary = s.summary(env)
+	}
 	if err := s.finish(); err != nil {
 		return err
 	}
@@ -64,9 +68,9 @@ type saving struct {
 	*file
 	env     Env
 	size    uint64
-	fresh   []*Blob           // one for each upload
-	digests map[BlobID][]byte // of those that are on stores
-	named   map[BlobID]int    // their indexes, if there are several
+	fresh   []*Blob        // one for each upload
+	digests [][]byte       // likewise; nil unless it is on stores
+	named   map[BlobID]int // their indexes, if there are several
 
 	fingerprinted int // extents
 }
@@ -77,7 +81,7 @@ func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.E
 		s.named = make(map[BlobID]int, len(uploads))
 	}
 	for i, u := range uploads {
-		b, err := s.admit(session, u)
+		b, digest, err := s.admit(session, u)
 		if err != nil {
 			return err
 		}
@@ -88,7 +92,7 @@ func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.E
 		if inline > MaxInlineTotal {
 			return wire.Errorf(wire.TooLarge, "a save may have %d bytes inline", MaxInlineTotal)
 		}
-		s.fresh = append(s.fresh, b)
+		s.fresh, s.digests = append(s.fresh, b), append(s.digests, digest)
 		if s.named != nil {
 			s.named[b.ID] = i
 		}
@@ -111,29 +115,29 @@ func (s *saving) isFresh(id BlobID) bool {
 }
 
 // admit checks an upload, and returns it with the copies that can be committed.
-func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
+func (s *saving) admit(session uint64, u *wire.Upload) (_ *Blob, digest []byte, _ error) {
 	b := &Blob{BlobName: BlobName{s.ino, IDOf(u.GetId())}, Size: u.GetSize(), Checksum: u.GetChecksum()}
 	switch {
 	case u.GetId() == nil || len(u.Receipts) > maxReceipts:
-		return nil, wire.Errorf(wire.Invalid, "an upload has no name, or too many receipts")
+		return nil, nil, wire.Errorf(wire.Invalid, "an upload has no name, or too many receipts")
 	case b.ID.Session != session:
-		return nil, wire.Errorf(wire.Unauthorized, "upload %v is not of session %d", b.ID, session)
+		return nil, nil, wire.Errorf(wire.Unauthorized, "upload %v is not of session %d", b.ID, session)
 	case b.Size > wire.MaxBlob || len(u.Inline) > MaxInline:
-		return nil, wire.Errorf(wire.TooLarge, "upload %v has %d bytes", b.ID, max(b.Size, uint64(len(u.Inline))))
+		return nil, nil, wire.Errorf(wire.TooLarge, "upload %v has %d bytes", b.ID, max(b.Size, uint64(len(u.Inline))))
 	case len(u.Inline) > 0:
 		if uint64(len(u.Inline)) != b.Size || wire.Checksum(0, u.Inline) != b.Checksum {
-			return nil, wire.Errorf(wire.Invalid, "the bytes of upload %v do not match its size and checksum", b.ID)
+			return nil, nil, wire.Errorf(wire.Invalid, "the bytes of upload %v do not match its size and checksum", b.ID)
 		}
 		if s.env.NoInline || !s.numberedLater && s.totals().inline+b.Size > MaxInlineBytes {
-			return nil, noRoomInline(b)
+			return nil, nil, noRoomInline(b)
 		}
 		b.Inline = s.env.Sites
-		return b, nil
+		return b, nil, nil
 	}
-	var digest []byte
+	b.Copies = slices.Grow(b.Copies, len(u.Receipts))
 	for _, r := range u.Receipts {
 		if r.GetCopy() == nil || !s.env.Seal.CheckReceipt(r) || !b.matches(r) {
-			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
+			return nil, nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
 		}
 		switch store := s.store(r.Copy.Store); {
 		case len(r.Digest) == 0 && store != nil && wire.GivesDigests(store.boot):
@@ -141,7 +145,7 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		case len(digest) == 0:
 			digest = r.Digest
 		case len(r.Digest) > 0 && !slices.Equal(digest, r.Digest):
-			return nil, wire.Errorf(wire.Invalid, "the copies of upload %v have different bytes", b.ID)
+			return nil, nil, wire.Errorf(wire.Invalid, "the copies of upload %v have different bytes", b.ID)
 		}
 		// A copy at a site that has been dropped is of no use without this record, and
 		// would keep the file from being counted as single-site. An inventory finds it.
@@ -149,13 +153,7 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 			b.Copies = append(b.Copies, c)
 		}
 	}
-	if len(digest) > 0 {
-		if s.digests == nil {
-			s.digests = map[BlobID][]byte{}
-		}
-		s.digests[b.ID] = digest
-	}
-	return b, nil
+	return b, digest, nil
 }
 
 func noRoomInline(b *Blob) error {
@@ -316,7 +314,7 @@ func (s *saving) commit(uploads []*wire.Upload) {
 				s.noteAbsence(s.env)
 			}
 			s.add(b, uploads[i].Inline)
-			if digest := s.digests[b.ID]; digest != nil {
+			if digest := s.digests[i]; len(digest) > 0 {
 				s.putPedigree(b, pedigree{digest: string(digest)})
 			}
 			if b.mostlyDead() {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -34,6 +35,8 @@ type Store struct {
 	revision uint64
 	// marked is the serial through which blobs have been told whether it is draining.
 	marked uint64
+
+	machine string // empty unless the row is shared, and so never changes
 }
 
 // State is whether a store can be counted on.
@@ -59,7 +62,12 @@ const FirstSerial = 1 << wire.IncarnationShift
 var everything = Span{0, math.MaxUint64}
 
 // Machine names the machine that the store runs on.
-func (s *Store) Machine() string { return wire.MachineOf(s.Name, s.Address) }
+func (s *Store) Machine() string {
+	if s.machine != "" {
+		return s.machine
+	}
+	return wire.MachineOf(s.Name, s.Address)
+}
 
 // Began returns the serial that the present incarnation's copies come after.
 func (s *Store) Began() uint64 { return s.Incarnation << wire.IncarnationShift }
@@ -129,16 +137,43 @@ func (d *decoder) store() *Store {
 
 // store returns a store, or nil if there is none with that number.
 func (k *txnContext) store(id uint32) (s *Store) {
+	for _, s := range k.firstStores {
+		if s != nil && s.ID == id {
+			return s
+		}
+	}
 	if s := k.stores[id]; s != nil {
 		return s
 	}
-	if !k.load(storeKey(id), func(d *decoder) { s = d.store() }) {
+	if s = k.loadStore(id); s == nil {
 		return nil
 	}
-	if k.stores == nil {
-		k.stores = make(map[uint32]*Store)
+	if free := slices.Index(k.firstStores[:], nil); free >= 0 {
+		k.firstStores[free] = s
+	} else if k.stores == nil {
+		k.stores = map[uint32]*Store{id: s}
+	} else {
+		k.stores[id] = s
 	}
-	k.stores[id] = s
+	return s
+}
+
+func (k *txnContext) loadStore(id uint32) (s *Store) {
+	if k.shares {
+		fits := func(s *Store) bool { return s.ID == id }
+		s = kv.Find(k.r, kv.NameOf('S', uint64(id), 0, 0), fits, func(r kv.Reader) *Store { return sharedStore(r, id) })
+	}
+	if s == nil && !k.load(storeKey(id), func(d *decoder) { s = d.store() }) {
+		return nil
+	}
+	return s
+}
+
+func sharedStore(r kv.Reader, id uint32) *Store {
+	s := reading(r).loadStore(id)
+	if s != nil {
+		s.machine = s.Machine()
+	}
 	return s
 }
 

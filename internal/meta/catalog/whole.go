@@ -69,12 +69,23 @@ type trouble struct {
 }
 
 func (k *txnContext) trouble() *trouble {
+	if k.troubles == nil && k.shares {
+		k.troubles = kv.Find(k.r, kv.NameOf(troubleKey[0], 0, 0, 0), func(*trouble) bool { return true }, soundTrouble)
+	}
 	if k.troubles == nil {
 		t := new(trouble)
 		k.load(troubleKey, func(d *decoder) { *t = trouble{d.Uint(), d.Bytes(), [2]storeSet{d.Bytes(), d.Bytes()}} })
 		k.troubles = t
 	}
 	return k.troubles
+}
+
+func soundTrouble(r kv.Reader) *trouble {
+	k := reading(r)
+	if t := k.trouble(); k.err == nil {
+		return t
+	}
+	return nil
 }
 
 func (k *txnContext) noteTrouble(was, is *Store) {

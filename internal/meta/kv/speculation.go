@@ -70,12 +70,16 @@ type Speculation struct {
 	usesRecord bool
 	spoiled    bool // the run did something that Settle could not check
 
+	known    *Findings
+	findings []*finding // that it has used
+
 	differences []difference
 	theirReads  []Hash
 	theirWrites []write
 
 	room struct { // for a small save, which then needs no further allocation
-		reads       [40]Hash
+		reads       [16]Hash
+		findings    [4]*finding
 		differences [6]difference
 		theirReads  [12]Hash
 		theirWrites [8]write
@@ -90,10 +94,11 @@ type difference struct {
 }
 
 // Speculate runs a transaction on a snapshot that ends with record asOf. The transaction should be told that it is part of the next.
-// Speculate returns nil if do reports false, or if the run cannot be used: it scanned, or wrote a Difference's key outside of that.
-func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
-	s := &Speculation{snapshot: snapshot, asOf: asOf}
-	s.reads, s.differences = s.room.reads[:0], s.room.differences[:0]
+// Speculate returns nil if do reports false, or if the run cannot be used: it scanned, wrote a Difference's key outside of that, or wrote a finding's.
+// known must belong to the Written that will settle it.
+func Speculate(snapshot Reader, asOf uint64, known *Findings, do func(Txn) bool) *Speculation {
+	s := &Speculation{snapshot: snapshot, asOf: asOf, known: known}
+	s.reads, s.findings, s.differences = s.room.reads[:0], s.room.findings[:0], s.room.differences[:0]
 	s.theirReads, s.theirWrites = s.room.theirReads[:0], s.room.theirWrites[:0]
 	s.draft = Draft{base: (*watched)(s), speculation: s}
 	succeeded := do(&s.draft)
@@ -107,6 +112,12 @@ func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
 			return nil
 		}
 	}
+	for _, f := range s.findings {
+		isRead := func(w write) bool { return slices.Contains(f.reads, w.hash) }
+		if slices.ContainsFunc(s.draft.writes, isRead) || slices.ContainsFunc(s.theirWrites, isRead) {
+			return nil
+		}
+	}
 	return s
 }
 
@@ -115,6 +126,9 @@ func (s *Speculation) Size() int {
 	size := s.draft.Size() + 8*len(s.reads)
 	for _, w := range s.theirWrites {
 		size += len(w.key) + len(w.value)
+	}
+	for _, f := range s.findings {
+		size += 8 * len(f.reads)
 	}
 	return size
 }
@@ -211,7 +225,7 @@ func (t *Settlement) Settle(s *Speculation, present Reader, record uint64, writt
 	t.Restart(present)
 	t.record = record
 	renumbered := record != s.asOf+1
-	if s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
+	if !written.vouchFor(s) || s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
 		return false
 	}
 	for _, w := range s.draft.writes {

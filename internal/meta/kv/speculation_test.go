@@ -52,7 +52,7 @@ func TestWhenASpeculationStands(t *testing.T) {
 		}, "9"},
 	} {
 		keys, written := new(Memory), NewWritten(8)
-		s := Speculate(keys.Clone(), 7, func(tx Txn) bool { c.do(tx); return true })
+		s := Speculate(keys.Clone(), 7, &written.Findings, func(tx Txn) bool { c.do(tx); return true })
 		_ = keys.Update(increment)
 		written.Note(counter, 8)
 		var settled Settlement

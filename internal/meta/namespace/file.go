@@ -62,7 +62,9 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 
 // layout gives a caller who may only write no passes, no inline bytes, and no checksums, which give a few bytes away.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
-	if c.brief {
+	if c.brief && c.firstSaved == n && c.firstSummary != nil {
+		return c.firstSummary, nil
+	} else if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
 	}
 	if c.readsPinned(n) {

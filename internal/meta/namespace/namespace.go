@@ -135,6 +135,11 @@ type call struct {
 	skipped     *uint64 // where SkipNumbers last jumped to, once era has read it
 	unlocking   bool    // the session is in the state SessionUnlocking
 
+	mould *mould // nil unless it has one
+	// A first save's summary of its layout, which spares reading that back.
+	firstSaved   *inode
+	firstSummary *wire.Layout
+
 	now         int64          // the time that it gives to inodes
 	shadow      *Shadow        // nil unless the rules are being run by a delegation's holder
 	delegation  uint64         // that it is made under, or zero
@@ -152,7 +157,13 @@ type call struct {
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
-	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
+	c := &call{r: r, env: env, session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
+	c.now, c.conditional, c.misled = env.Now, req.GetExpect() != nil, req.GetMisled() || env.Misled
+	if m := mouldFor(r, &env, req); m != nil {
+		c.mould, c.holder, c.who, c.skipped = m, m.holder, m.who, &m.skipped
+		return c, nil
+	}
+	c.holder = env.Peer.Holder()
 	switch env.Peer.Role {
 	case auth.RoleAdmin, auth.RoleCentre, auth.RoleUser:
 	default:
@@ -161,7 +172,6 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 		}
 	}
 	c.ignoreHolds = req.GetIgnoreHolds() && req.Class() == wire.Read
-	c.now, c.conditional, c.misled = env.Now, req.GetExpect() != nil, req.GetMisled() || env.Misled
 	if id := req.GetDelegated().GetId(); id != 0 && numbers(r, c.session, id) {
 		c.delegation = id
 	}

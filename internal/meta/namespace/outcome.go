@@ -241,6 +241,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 func (c *call) atomically(tx kv.Txn, do func() error) error {
 	return quota.Transact(tx, func(txn *quota.Txn) error {
 		c.r, c.tx, txn.Now = txn.Draft, txn, c.env.Now
+		c.mould.prepare(txn)
 		if err := do(); err != nil {
 			return err
 		}

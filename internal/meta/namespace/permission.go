@@ -177,6 +177,9 @@ func ResolveHolders(r kv.Reader, env Env, holds []*wire.Hold) {
 }
 
 func (c *call) load(ref *wire.Ref) (*inode, error) {
+	if c.mould.isOf(ref) {
+		return new(c.mould.dir), nil
+	}
 	n, err := c.loadDespiteHold(ref)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func (r *race) start(req *wire.Request) *runner {
 	r.env.Now += 1000
 	a := &runner{req: req, env: Env{Env: r.env, Peer: r.peer, Early: true}}
 	a.env.Record = r.record + 1
-	a.speculation = kv.Speculate(r.keys.Clone(), r.record, func(tx kv.Txn) bool {
+	a.speculation = kv.Speculate(r.keys.Clone(), r.record, &r.written.Findings, func(tx kv.Txn) bool {
 		a.proposal = Propose(tx, a.env, req)
 		return a.proposal.Reply.Failure == nil
 	})

@@ -105,6 +105,10 @@ func storeNumber(tx kv.Txn, key []byte, number uint64) {
 }
 
 func (c *call) checkSession() error {
+	if m := c.mould; m != nil {
+		c.reply.LockEpoch, c.unlocking = m.lockEpoch, m.unlocking
+		return nil
+	}
 	s, found, err := loadSession(c.r, c.session)
 	switch {
 	case err != nil:
@@ -230,6 +234,14 @@ func (c *call) era(n *inode) (uint64, error) {
 	if n.contents.Generation == 0 {
 		return 0, nil
 	}
+	skipped, err := c.lastSkip()
+	if err != nil || wire.RangeOf(n.ino) > skipped || n.contents.Generation >= skipped*generationsPerSession {
+		return 0, err
+	}
+	return skipped, nil
+}
+
+func (c *call) lastSkip() (uint64, error) {
 	if c.skipped == nil {
 		var skipped uint64
 		if value, ok := c.r.Peek([]byte{skipTable}); ok {
@@ -240,9 +252,6 @@ func (c *call) era(n *inode) (uint64, error) {
 			}
 		}
 		c.skipped = &skipped
-	}
-	if wire.RangeOf(n.ino) > *c.skipped || n.contents.Generation >= *c.skipped*generationsPerSession {
-		return 0, nil
 	}
 	return *c.skipped, nil
 }

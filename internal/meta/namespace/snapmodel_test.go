@@ -78,9 +78,10 @@ func (m *snapModel) run(doing any, do func(kv.Txn) bool) {
 	}
 	draft, kept := kv.NewDraft(base), kv.NewDraft(m.keys)
 	do(draft)
-	if ahead := kv.Speculate(base, m.env.Record-1, do); ahead != nil {
+	written := kv.NewWritten(1)
+	if ahead := kv.Speculate(base, m.env.Record-1, &written.Findings, do); ahead != nil {
 		var settled kv.Settlement
-		if settled.Settle(ahead, base, m.env.Record, kv.NewWritten(1)) && !bytes.Equal(settled.Sorted(), draft.Sorted()) {
+		if settled.Settle(ahead, base, m.env.Record, written) && !bytes.Equal(settled.Sorted(), draft.Sorted()) {
 			m.Fatalf("%v writes something else when it is run ahead", doing)
 		}
 	}

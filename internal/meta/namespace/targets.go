@@ -44,6 +44,9 @@ func (c *call) targets(before kv.Reader, req *wire.Request) []Target {
 	case change != nil && change.Mtime != nil:
 		targets = append(targets, Target{Ino: e.Parts[0].Ref.GetIno(), Name: wholeTree})
 	}
+	if c.mould.passesAll(dirs, req.Followed) {
+		return append(targets, c.mould.passed...)
+	}
 	links, theirDirs := followed(c.r, req.Followed)
 	return slices.Concat(targets, links, passed(c.r, append(dirs, theirDirs...)))
 }
@@ -57,6 +60,7 @@ func Followed(r kv.Reader, inos []uint64) []Target {
 // written returns the names and inodes that a change wrote, and the directories that they are in. It leaves
 // out a directory whose inode is written only to count its subdirectories, or to name its holder.
 func (c *call) written(before kv.Reader, req *wire.Request) (targets []Target, dirs []uint64) {
+	targets, dirs = make([]Target, 0, 8), make([]uint64, 0, 2) // room for a save's
 	setsAttrs := req.GetSetAttr() != nil || req.GetSetXattr() != nil
 	for key, value := range c.tx.Writes {
 		switch key[0] {

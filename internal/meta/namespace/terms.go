@@ -58,8 +58,7 @@ func (c *call) termsStand(lease uint64) bool {
 func (c *call) leaseAnswering(req *wire.Request) (lease uint64) {
 	if op := req.GetCreate(); op.GetAnswered() {
 		dir, err := loadInode(c.r, op.Dir.GetIno())
-		plain := op.Exclusive && op.Mode&typeMask == typeFile && op.Replace == wire.Create_NEVER && len(op.Multipart) == 0 && !op.Hold
-		if err != nil || !plain || dir.heldBy != c.session {
+		if err != nil || !claimsHold(op) || dir.heldBy != c.session {
 			return 0
 		}
 		return dir.ino
@@ -82,6 +81,11 @@ func (c *call) leaseAnswering(req *wire.Request) (lease uint64) {
 	return c.delegation
 }
 
+// claimsHold reports whether a creation says that it has been answered, and is of the kind that a hold allows to be.
+func claimsHold(op *wire.Create) bool {
+	return op.Answered && op.Exclusive && op.Mode&typeMask == typeFile && op.Replace == wire.Create_NEVER && len(op.Multipart) == 0 && !op.Hold
+}
+
 // changeOnTerms is change, by the terms of the lease under which the change was answered, if there is one.
 func (c *call) changeOnTerms(req *wire.Request) (result, error) {
 	if err := c.honourTerms(req); err != nil {
@@ -92,6 +96,10 @@ func (c *call) changeOnTerms(req *wire.Request) (result, error) {
 
 // honourTerms has a change that was answered under a lease judged by that lease's terms.
 func (c *call) honourTerms(req *wire.Request) error {
+	if c.mould != nil {
+		c.who = c.mould.onTerms
+		return nil
+	}
 	lease := c.leaseAnswering(req)
 	if lease == 0 {
 		return nil

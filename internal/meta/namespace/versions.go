@@ -205,6 +205,9 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 		if n.contents.Generation == 0 && kv.IsSpeculative(c.tx) {
 			_ = kv.Add(c.tx, c.renumberLayout) // which cannot fail
 		}
+		if op.Brief {
+			c.firstSaved, env.FirstSummary = n, &c.firstSummary
+		}
 		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
 	})
 	if unfinished && n.stamps.filled == since && n.kept.count == 0 && c.owns(n) {

@@ -57,7 +57,7 @@ func (s *sequencer) runAhead(view *metadb.View, peer auth.Identity, do func(kv.T
 	mode := s.replica.Availability()
 	env := s.env(peer, mode.Sites, mode.Parted, view)
 	env.Early = true
-	return runAhead{kv.Speculate(view, view.Seq(), func(tx kv.Txn) bool { return do(tx, env) }), env}
+	return runAhead{kv.Speculate(view, view.Seq(), &s.written.Findings, func(tx kv.Txn) bool { return do(tx, env) }), env}
 }
 
 // settle returns the writes of a run ahead as they are in its turn, until the next call, or nil if the job must be run again.

@@ -81,10 +81,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.008, 1, 143}},
-		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.008, 1, 127}},
-		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.008, 1, 145}},
-		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.008, 1, 129}},
+		"own directories, stored": {false, false, saveCosts{17, 8.1, 292, 0.008, 1, 92}},
+		"own directories, inline": {false, true, saveCosts{16, 7.1, 1235, 0.008, 1, 94}},
+		"one directory, stored":   {true, false, saveCosts{17, 7.1, 268, 0.008, 1, 94}},
+		"one directory, inline":   {true, true, saveCosts{16, 6.1, 1211, 0.008, 1, 96}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

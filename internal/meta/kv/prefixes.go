@@ -73,3 +73,14 @@ const (
 func IsNumbered(key []byte) bool {
 	return len(key) == inodeKeyLen && key[0] == 'i' || len(key) == MaxNumberedKey && key[0] == 'I'
 }
+
+// DirectoryPrefix begins the key of every name in a directory.
+func DirectoryPrefix(dir uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'d'}, dir) }
+
+// DirectoryOf returns the directory whose prefix a key has, if it has one. Like IsNumbered, it is a hint.
+func DirectoryOf(key []byte) (dir uint64, ok bool) {
+	if len(key) < inodeKeyLen || key[0] != 'd' {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key[1:]), true
+}

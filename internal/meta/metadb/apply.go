@@ -33,6 +33,7 @@ type applier struct {
 // step applies one batch.
 func (a *applier) step() (more bool, err error) {
 	h := a.history
+	h.rosters.makeAsked(h)
 	h.mu.Lock()
 	through := min(h.committed, h.durable)
 	if n := len(h.overlay); n > gatherLayers+1 {
@@ -75,6 +76,7 @@ func (a *applier) apply(records []*wire.Record) error {
 	batch := a.db.NewBatchWithSize(net.settle() + 256)
 	defer batch.Close()
 	var lastRun runName
+	names := enrolment{rosters: &h.rosters}
 	net.each(func(key, value []byte) {
 		if run := runOf(key); run.size > 0 && run != lastRun {
 			lastRun = run
@@ -85,6 +87,7 @@ func (a *applier) apply(records []*wire.Record) error {
 			_ = batch.Delete(key, nil)
 			a.deleted.Add(1)
 		} else {
+			names.add(key)
 			_ = batch.Set(key, value, nil)
 		}
 	})

@@ -22,6 +22,7 @@ import (
 type history struct {
 	lifetime *engine.Lifetime
 	rows     rows
+	rosters  rosters
 	// gatherBytes of records are worth a batch in Pebble.
 	gatherBytes             int
 	wakeWriter, wakeApplier wait.Notifier

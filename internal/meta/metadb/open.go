@@ -94,8 +94,9 @@ func OpenReadOnly(fs vfs.FS, dir string) (*DB, error) {
 
 func open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	d := &DB{fs: fs, dir: dir, options: o, history: &history{
-		lifetime: engine.NewLifetime(), rows: newRows(o.rowBytes()), gatherBytes: o.gatherBytes(),
-		wakeWriter: wait.NewNotifier(), wakeApplier: wait.NewNotifier(),
+		lifetime: engine.NewLifetime(), rows: newRows(o.rowBytes()), rosters: rosters{asking: make(chan *directory, mostAsking)},
+		gatherBytes: o.gatherBytes(),
+		wakeWriter:  wait.NewNotifier(), wakeApplier: wait.NewNotifier(),
 	}}
 	err := d.load()
 	if err := cmp.Or(d.lifetime.Err(), err); err != nil {

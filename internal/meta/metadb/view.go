@@ -128,7 +128,7 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 		return value, value != nil
 	}
 	vacant, worthSeeking := v.isVacant(key)
-	if vacant {
+	if vacant || v.history.rosters.lack(key, v.base.position) {
 		return nil, false
 	}
 	value, closer, err := v.base.snapshot.Get(key)
@@ -136,6 +136,7 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 		if worthSeeking {
 			v.seekVacancy(key)
 		}
+		v.history.rosters.noteMiss(key)
 		rows.offer(key, nil, v.base.position)
 		return nil, false
 	} else if err != nil {

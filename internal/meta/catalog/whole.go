@@ -70,7 +70,7 @@ type trouble struct {
 
 func (k *txnContext) trouble() *trouble {
 	if k.troubles == nil && k.shares {
-		k.troubles = kv.Find(k.r, kv.NameOf(troubleKey[0], 0, 0, 0), func(*trouble) bool { return true }, soundTrouble)
+		k.troubles, _ = kv.Find(k.r, kv.NameOf(troubleKey[0], 0, 0, 0), func(*trouble) bool { return true }, soundTrouble)
 	}
 	if k.troubles == nil {
 		t := new(trouble)

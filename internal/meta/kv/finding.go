@@ -52,21 +52,21 @@ func NameOf(kind byte, a, b, c uint64) Hash {
 	return HashOf(name[:])
 }
 
-// Find returns what work finds out from the keys, now or in an earlier speculation. Nobody may change the result.
+// Find returns what work finds out from the keys, now or in an earlier speculation, and says which. Nobody may change the result.
 // It returns nil if r is not part of a speculation, or if work does, and the caller must then read for itself.
 //
 // Names may collide, so fits says whether an earlier result is for the same question. work must not scan. A transaction
 // that writes any key which work has read cannot be run ahead.
-func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) *T {
+func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) (_ *T, earlier bool) {
 	draft := draftOf(r)
 	if draft == nil || draft.speculation == nil {
-		return nil
+		return nil, false
 	}
 	s := draft.speculation
 	if f := s.known.standing(name, s.asOf); f != nil {
 		if value, ok := f.value.(*T); ok && fits(value) {
 			s.findings = append(s.findings, f)
-			return value
+			return value, true
 		}
 	}
 	search := &search{s, finding{name: name, asOf: s.asOf, size: perFinding}}
@@ -75,7 +75,7 @@ func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) 
 		search.value = value
 		s.findings = append(s.findings, new(search.finding))
 	}
-	return value
+	return value, false
 }
 
 // A search is the Reader of a finding that is being worked out.

@@ -21,11 +21,12 @@ func (f *finder) write(key, value string) {
 
 func (f *finder) start(snapshot Reader, asOf uint64, to string) *Speculation {
 	return Speculate(snapshot, asOf, &f.written.Findings, func(tx Txn) bool {
-		tx.Put([]byte(to), *Find(tx, 1, func(*[]byte) bool { return true }, func(r Reader) *[]byte {
+		found, _ := Find(tx, 1, func(*[]byte) bool { return true }, func(r Reader) *[]byte {
 			f.searches++
 			value, _ := r.Get([]byte("from"))
 			return &value
-		}))
+		})
+		tx.Put([]byte(to), *found)
 		return true
 	})
 }
@@ -81,7 +82,8 @@ func TestFindingsTakeBoundedRoom(t *testing.T) {
 	for name := range Hash(100) {
 		var settled Settlement
 		settled.Settle(Speculate(&f.keys, f.record, &f.written.Findings, func(tx Txn) bool {
-			return Find(tx, name, nil, func(r Reader) *bool { _, found := r.Get([]byte("from")); return &found }) != nil
+			Find(tx, name, nil, func(r Reader) *bool { _, found := r.Get([]byte("from")); return &found })
+			return true
 		}), &f.keys, f.record+1, f.written)
 	}
 	kept := 0

@@ -33,6 +33,19 @@ func Add(tx Txn, d Difference) error {
 	return draft.speculation.add(d)
 }
 
+// AddLast is Add for a Difference whose keys the rest of the transaction leaves alone from then on. If the keys are
+// warm, a speculation does not run it at all before its turn. That run would only have brought them into memory.
+func AddLast(tx Txn, warm bool, d Difference) error {
+	draft := draftOf(tx)
+	if !warm || draft == nil || draft.speculation == nil {
+		return Add(tx, d)
+	}
+	s := draft.speculation
+	draft.differences++
+	s.differences = append(s.differences, difference{run: d, unrun: true, reads: len(s.theirReads), writes: len(s.theirWrites)})
+	return nil
+}
+
 // IsSpeculative reports whether a transaction is being run ahead of its turn.
 func IsSpeculative(r Reader) bool {
 	draft := draftOf(r)
@@ -88,6 +101,7 @@ type Speculation struct {
 
 type difference struct {
 	run        Difference
+	unrun      bool // see AddLast
 	usesRecord bool
 	// Its reads and writes end here in the speculation's lists, and begin where those of the one before it end.
 	reads, writes int
@@ -235,7 +249,7 @@ func (t *Settlement) Settle(s *Speculation, present Reader, record uint64, writt
 	for _, d := range s.differences {
 		reads, earlier := s.theirReads[before.reads:d.reads], s.theirReads[:before.reads]
 		follows := slices.ContainsFunc(reads, func(h Hash) bool { return slices.Contains(earlier, h) })
-		if !follows && !(d.usesRecord && renumbered) && !written.AnySince(s.asOf, reads) {
+		if !d.unrun && !follows && !(d.usesRecord && renumbered) && !written.AnySince(s.asOf, reads) {
 			for _, w := range s.theirWrites[before.writes:d.writes] {
 				t.write(w)
 			}

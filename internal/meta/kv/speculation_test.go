@@ -37,16 +37,18 @@ func TestWhenASpeculationStands(t *testing.T) {
 		do   func(Txn)
 		want string // of the counter; empty if the transaction must be run again
 	}{
-		"a difference":            {func(tx Txn) { tx.Get(other); _ = Add(tx, increment) }, "++"},
-		"two":                     {func(tx Txn) { _ = Add(tx, increment); _ = Add(tx, increment) }, "+++"},
-		"in a nested transaction": {func(tx Txn) { d := NewDraft(tx); _ = Add(d, increment); d.MergeInto(tx) }, "++"},
-		"in one that is dropped":  {func(tx Txn) { _ = Add(NewDraft(tx), increment) }, ""},
-		"a plain update":          {func(tx Txn) { _ = increment(tx) }, ""},
-		"a look before":           {func(tx Txn) { tx.Peek(counter); _ = Add(tx, increment) }, ""},
-		"a look after":            {func(tx Txn) { _ = Add(tx, increment); tx.Get(counter) }, ""},
-		"a write after":           {func(tx Txn) { _ = Add(tx, increment); tx.Delete(counter) }, ""},
-		"a scan":                  {func(tx Txn) { tx.Scan(other, PrefixEnd(other), nil) }, ""},
-		"the record's number":     {func(tx Txn) { Record(tx, 8) }, ""},
+		"a difference":                  {func(tx Txn) { tx.Get(other); _ = Add(tx, increment) }, "++"},
+		"one that is left for the turn": {func(tx Txn) { _ = AddLast(tx, true, increment) }, "++"},
+		"the same, and dropped":         {func(tx Txn) { _ = AddLast(NewDraft(tx), true, increment) }, ""},
+		"two":                           {func(tx Txn) { _ = Add(tx, increment); _ = Add(tx, increment) }, "+++"},
+		"in a nested transaction":       {func(tx Txn) { d := NewDraft(tx); _ = Add(d, increment); d.MergeInto(tx) }, "++"},
+		"in one that is dropped":        {func(tx Txn) { _ = Add(NewDraft(tx), increment) }, ""},
+		"a plain update":                {func(tx Txn) { _ = increment(tx) }, ""},
+		"a look before":                 {func(tx Txn) { tx.Peek(counter); _ = Add(tx, increment) }, ""},
+		"a look after":                  {func(tx Txn) { _ = Add(tx, increment); tx.Get(counter) }, ""},
+		"a write after":                 {func(tx Txn) { _ = Add(tx, increment); tx.Delete(counter) }, ""},
+		"a scan":                        {func(tx Txn) { tx.Scan(other, PrefixEnd(other), nil) }, ""},
+		"the record's number":           {func(tx Txn) { Record(tx, 8) }, ""},
 		"the same, within a difference": {func(tx Txn) {
 			_ = Add(tx, func(tx Txn) error { tx.Put(counter, []byte{'0' + byte(Record(tx, 8))}); return nil })
 		}, "9"},

@@ -161,6 +161,35 @@ func TestOnlyAnAnsweredSaveIsCastOnItsHoldsTerms(t *testing.T) {
 	}
 }
 
+func TestACastIsHeldToItsQuotaAndItsMark(t *testing.T) {
+	c := newCasting(t, true)
+	late, raising := c.nextSave(), c.nextSave()
+	raising.LowWater = raising.Id
+	first, second := c.start(raising), c.start(late)
+	_, err := c.finish(first)
+	c.must(err)
+	if stood, err := c.finish(second); second.speculation == nil || stood || wire.KindOf(err) != wire.Invalid {
+		t.Errorf("a save below the mark stood: %v; it gave %v", stood, err)
+	}
+	var runners []*runner
+	for range 1000 {
+		req := c.nextSave()
+		req.LowWater = raising.Id
+		runners = append(runners, c.start(req))
+	}
+	refused := 0
+	for _, a := range runners {
+		if stood, err := c.finish(a); !stood && wire.KindOf(err) == wire.OverQuota {
+			refused++
+		} else if !stood || refused > 0 {
+			t.Fatalf("after %d refusals, a save stood: %v; it gave %v", refused, stood, err)
+		}
+	}
+	if refused == 0 {
+		t.Error("the project has more files than it may")
+	}
+}
+
 type tablesRead struct {
 	kv.Reader
 	firstBytes []byte
@@ -184,7 +213,7 @@ func TestACastReadsNothingOfItsCallerOrDirectoryOrStores(t *testing.T) {
 			save.Brief = true
 		}
 		ran := kv.Speculate(read, c.record, &c.written.Findings, func(tx kv.Txn) bool { return Propose(tx, env, req).Reply.Failure == nil })
-		if ran == nil || bytes.ContainsAny(read.firstBytes, "asegS~") || bytes.Count(read.firstBytes, []byte{inodeTable}) > 2 {
+		if ran == nil || bytes.ContainsAny(read.firstBytes, "asegS~qf") || bytes.Count(read.firstBytes, []byte{inodeTable}) > 2 {
 			t.Errorf("%s: it ran: %v; it read from the tables %q", name, ran != nil, read.firstBytes)
 		}
 	}

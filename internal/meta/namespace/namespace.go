@@ -136,6 +136,7 @@ type call struct {
 	unlocking   bool    // the session is in the state SessionUnlocking
 
 	mould *mould // nil unless it has one
+	warm  bool   // that is not new, so the counters that it adds to are in memory
 	// A first save's summary of its layout, which spares reading that back.
 	firstSaved   *inode
 	firstSummary *wire.Layout
@@ -159,8 +160,8 @@ type call struct {
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 	c := &call{r: r, env: env, session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
 	c.now, c.conditional, c.misled = env.Now, req.GetExpect() != nil, req.GetMisled() || env.Misled
-	if m := mouldFor(r, &env, req); m != nil {
-		c.mould, c.holder, c.who, c.skipped = m, m.holder, m.who, &m.skipped
+	if m, warm := mouldFor(r, &env, req); m != nil {
+		c.mould, c.warm, c.holder, c.who, c.skipped = m, warm, m.holder, m.who, &m.skipped
 		return c, nil
 	}
 	c.holder = env.Peer.Holder()

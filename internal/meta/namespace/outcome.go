@@ -122,6 +122,10 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if kv.IsSpeculative(tx) {
 		return c.changeIfNew(tx, req)
 	}
+	m, err := loadMark(tx, req)
+	if err != nil {
+		return err
+	}
 	b, err := loadBucket(tx, req)
 	if err != nil {
 		return err
@@ -139,17 +143,18 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		o = outcome{id: req.Id, failure: uint32(kind) + 1}
 	}
 	b.add(tx, o)
+	m.store(tx)
 	return err
 }
 
-// changeIfNew is for a change that is run ahead of its turn, and so is run again if it fails. A session's
-// changes all share its low-water mark and its buckets, so the search for an earlier outcome is left to a Difference.
+// changeIfNew is for a change that is run ahead of its turn, and so is run again if it fails. A session's changes all
+// share its low-water mark, and some share a bucket. So each of those is left to a Difference.
 func (c *call) changeIfNew(tx kv.Txn, req *wire.Request) error {
 	o, err := c.attempt(tx, req)
 	if err != nil {
 		return err
 	}
-	return kv.Add(tx, func(tx kv.Txn) error {
+	err = kv.Add(tx, func(tx kv.Txn) error {
 		b, err := loadBucket(tx, req)
 		if err != nil || b.earlier != nil {
 			return cmp.Or(err, error(wire.Exists))
@@ -157,28 +162,53 @@ func (c *call) changeIfNew(tx kv.Txn, req *wire.Request) error {
 		b.add(tx, o)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return kv.AddLast(tx, c.warm, func(tx kv.Txn) error {
+		m, err := loadMark(tx, req)
+		if err == nil {
+			m.store(tx)
+		}
+		return err
+	})
+}
+
+// A mark is a session's low-water mark, as one change finds it and would leave it.
+type mark struct {
+	key            []byte
+	stored, raised lowWater
+}
+
+// loadMark fails if the change is too old to be known.
+func loadMark(r kv.Reader, req *wire.Request) (m mark, err error) {
+	m.key = key(lowWaterTable, req.Session, nil)
+	if m.stored, err = loadLowWater(r, m.key); err != nil {
+		return m, err
+	}
+	if m.raised, err = m.stored.raisedBy(req); err == nil && m.raised.hasPassed(req.Id) {
+		err = wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, m.raised.mark)
+	}
+	return m, err
+}
+
+func (m *mark) store(tx kv.Txn) {
+	if m.raised.mark != m.stored.mark || len(m.raised.setAside) != len(m.stored.setAside) {
+		tx.Put(m.key, m.raised.encode())
+	}
 }
 
 // A bucket is where one change's outcome belongs.
 type bucket struct {
-	key, lowWaterKey         []byte
-	lowWater, storedLowWater lowWater
-	outcomes                 []outcome
-	earlier                  *outcome // of that change, if it has happened already
+	key      []byte
+	outcomes []outcome
+	earlier  *outcome // of that change, if it has happened already
 }
 
-// loadBucket fails if the change is too old to be known, or if there is no room for its outcome.
+// loadBucket fails if there is no room for the change's outcome. It makes room by the request's
+// own mark, which the session's will have reached too. Only if that is not enough does it read the session's.
 func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
-	b.lowWaterKey, b.key = key(lowWaterTable, req.Session, nil), key(outcomeTable, req.Session, []byte{byte(req.Id)})
-	if b.storedLowWater, err = loadLowWater(r, b.lowWaterKey); err != nil {
-		return b, err
-	}
-	if b.lowWater, err = b.storedLowWater.raisedBy(req); err != nil {
-		return b, err
-	}
-	if b.lowWater.hasPassed(req.Id) {
-		return b, wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, b.lowWater.mark)
-	}
+	b.key = key(outcomeTable, req.Session, []byte{byte(req.Id)})
 	if value, ok := r.Get(b.key); ok {
 		if b.outcomes, err = decodeOutcomes(value); err != nil {
 			return b, err
@@ -188,19 +218,21 @@ func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
 		b.earlier = &b.outcomes[i]
 		return b, nil
 	}
-	b.outcomes = slices.DeleteFunc(b.outcomes, func(o outcome) bool { return b.lowWater.hasPassed(o.id) })
-	if len(b.outcomes) >= bucketLimit+len(b.lowWater.setAside) {
-		return b, wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
+	if b.forget(lowWater{req.LowWater, req.SetAside}); len(b.outcomes) < bucketLimit {
+		return b, nil
 	}
-	return b, nil
+	m, err := loadMark(r, req)
+	if b.forget(m.raised); err == nil && len(b.outcomes) >= bucketLimit+len(m.raised.setAside) {
+		err = wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
+	}
+	return b, err
 }
 
-func (b *bucket) add(tx kv.Txn, o outcome) {
-	tx.Put(b.key, encodeOutcomes(append(b.outcomes, o)))
-	if b.lowWater.mark != b.storedLowWater.mark || len(b.lowWater.setAside) != len(b.storedLowWater.setAside) {
-		tx.Put(b.lowWaterKey, b.lowWater.encode())
-	}
+func (b *bucket) forget(below lowWater) {
+	b.outcomes = slices.DeleteFunc(b.outcomes, func(o outcome) bool { return below.hasPassed(o.id) })
 }
+
+func (b *bucket) add(tx kv.Txn, o outcome) { tx.Put(b.key, encodeOutcomes(append(b.outcomes, o))) }
 
 // mayRunAgain reports whether a failure leaves a change's id open. A save that did not wait for the
 // stores is not tried again under its id, and a late copy could find the room or receipts that it lacked.
@@ -241,7 +273,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 func (c *call) atomically(tx kv.Txn, do func() error) error {
 	return quota.Transact(tx, func(txn *quota.Txn) error {
 		c.r, c.tx, txn.Now = txn.Draft, txn, c.env.Now
-		c.mould.prepare(txn)
+		c.mould.prepare(txn, c.warm)
 		if err := do(); err != nil {
 			return err
 		}

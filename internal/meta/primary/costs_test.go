@@ -81,10 +81,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{17, 8.1, 292, 0.008, 1, 92}},
-		"own directories, inline": {false, true, saveCosts{16, 7.1, 1235, 0.008, 1, 94}},
-		"one directory, stored":   {true, false, saveCosts{17, 7.1, 268, 0.008, 1, 94}},
-		"one directory, inline":   {true, true, saveCosts{16, 6.1, 1211, 0.008, 1, 96}},
+		"own directories, stored": {false, false, saveCosts{11, 8.1, 292, 0.008, 1, 84}},
+		"own directories, inline": {false, true, saveCosts{10, 7.1, 1235, 0.008, 1, 86}},
+		"one directory, stored":   {true, false, saveCosts{11, 7.1, 268, 0.008, 1, 86}},
+		"one directory, inline":   {true, true, saveCosts{10, 6.1, 1211, 0.008, 1, 88}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

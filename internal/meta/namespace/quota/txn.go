@@ -21,6 +21,8 @@ type Txn struct {
 	NewestSnapshot struct{ Project, Number uint64 }
 	// Imaged is how many of the bytes that it writes are kept for snapshots.
 	Imaged int
+	// Warm says that its accounts have lately been written, and probably will be again before its turn. See kv.AddLast.
+	Warm bool
 
 	failure error
 	entries []entry
@@ -47,7 +49,7 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 		return b.failure
 	}
 	if len(b.entries) > 0 {
-		if err := kv.Add(b.Draft, b.settle); err != nil {
+		if err := kv.AddLast(b.Draft, b.Warm, b.settle); err != nil {
 			return err
 		}
 	}

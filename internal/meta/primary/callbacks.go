@@ -126,11 +126,20 @@ func (p *Primary) tickLeases() {
 type jobCallbacks struct {
 	leases    *leases.Table[*job]
 	overtaken *overtaken
-	now       func() time.Duration
+	clock     func() time.Duration
+	read      time.Duration // from that, or zero
 	job       *job
 	state     kv.Reader
 	record    uint64
 	ends      leases.Ending
+}
+
+// now is one time for all of a change's claims, which follow its rules at once.
+func (c *jobCallbacks) now() time.Duration {
+	if c.read == 0 {
+		c.read = c.clock()
+	}
+	return c.read
 }
 
 func (c *jobCallbacks) Admit(touched []wire.Subject) error {

@@ -111,6 +111,7 @@ func (s *stream) forget() {
 func (j *batchJob) nextSaves() (saves []*wire.Request) {
 	for _, s := range j.streams {
 		s.forget()
+		s.NoteAwaited(int64(j.clock), nil)
 	}
 	for i, dir := range j.dirs {
 		s := j.streams[i%len(j.streams)]

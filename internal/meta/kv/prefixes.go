@@ -74,6 +74,10 @@ func IsNumbered(key []byte) bool {
 	return len(key) == inodeKeyLen && key[0] == 'i' || len(key) == MaxNumberedKey && key[0] == 'I'
 }
 
+// IsSeldomRead reports whether a key is a copy's in the catalog's index, or a blob's pedigree. A save writes
+// three of those, and only repair reads them again. It is a hint to the database, which then does not cache them.
+func IsSeldomRead(key []byte) bool { return key[0] == 'I' || key[0] == 'H' }
+
 // DirectoryPrefix begins the key of every name in a directory.
 func DirectoryPrefix(dir uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'d'}, dir) }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -82,7 +83,9 @@ func (a *applier) apply(records []*wire.Record) error {
 			lastRun = run
 			h.rows.apply(run.key(), nil, p)
 		}
-		h.rows.apply(key, value, p)
+		if !kv.IsSeldomRead(key) {
+			h.rows.apply(key, value, p)
+		}
 		if value == nil {
 			_ = batch.Delete(key, nil)
 			a.deleted.Add(1)

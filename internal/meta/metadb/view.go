@@ -123,30 +123,34 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	if v.cursors != nil {
 		return v.seek(key)
 	}
-	rows := v.history.rows
-	if value, known := rows.find(key, v.base.position); known {
-		return value, value != nil
+	rows, isRow := v.history.rows, !kv.IsSeldomRead(key)
+	if isRow {
+		if value, known := rows.find(key, v.base.position); known {
+			return value, value != nil
+		}
 	}
 	vacant, worthSeeking := v.isVacant(key)
 	if vacant || v.history.rosters.lack(key, v.base.position) {
 		return nil, false
 	}
 	value, closer, err := v.base.snapshot.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		if worthSeeking {
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		if value = nil; worthSeeking {
 			v.seekVacancy(key)
 		}
 		v.history.rosters.noteMiss(key)
-		rows.offer(key, nil, v.base.position)
-		return nil, false
-	} else if err != nil {
+	case err != nil:
 		v.fail(err)
 		return nil, false
+	default:
+		value = append([]byte{}, value...)
+		v.fail(closer.Close())
 	}
-	value = append([]byte{}, value...)
-	rows.offer(key, value, v.base.position)
-	v.fail(closer.Close())
-	return value, true
+	if isRow {
+		rows.offer(key, value, v.base.position)
+	}
+	return value, value != nil
 }
 
 // Scan implements kv.Reader.

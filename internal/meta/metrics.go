@@ -132,6 +132,8 @@ func databaseFigures(sheet monitor.Sheet, l *metadb.DB) {
 	sheet.Gauge("twinfs_metadb_unapplied_bytes", "Records held in memory until they are applied.", float64(st.UnappliedBytes))
 	sheet.Gauge("twinfs_metadb_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
 	sheet.Counter("twinfs_metadb_compacted_bytes_total", "Bytes written by compactions.", float64(st.CompactedBytes))
+	sheet.Gauge("twinfs_metadb_sublevels", "The depth of Pebble's level 0. Look-ups slow as it grows, and at 100 Pebble stalls.", float64(st.Sublevels))
+	sheet.Counter("twinfs_metadb_stalled_seconds_total", "Time in which Pebble took no writes, because its flushes or compactions were behind.", st.Stalled.Seconds())
 	sheet.Gauge("twinfs_metadb_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
 	sheet.Counter("twinfs_metadb_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
 	sheet.Counter("twinfs_metadb_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))

@@ -13,9 +13,11 @@ type Stats struct {
 
 	UnappliedBytes  int64
 	JournalBytes    int64
-	StateBytes      uint64 // Pebble's files, the index of changed keys included
-	CompactionDebt  uint64 // bytes
-	CompactedBytes  uint64 // written by compactions
+	StateBytes      uint64        // Pebble's files, the index of changed keys included
+	CompactionDebt  uint64        // bytes
+	CompactedBytes  uint64        // written by compactions
+	Sublevels       int           // of level 0
+	Stalled         time.Duration // for so long Pebble has taken no writes
 	CacheBytes      int64
 	CacheHits       int64
 	CacheMisses     int64
@@ -47,6 +49,7 @@ func (d *DB) Stats() Stats {
 		ExportKeysRead:  d.transfers.exportKeys.Load(),
 		ExportBytesSent: d.transfers.exportBytes.Load(),
 		ImportBytes:     d.transfers.importBytes.Load(),
+		Stalled:         d.engine.Stalled(),
 		Scrubs:          d.engine.Scrubs(),
 	}
 	d.mu.Unlock()
@@ -54,7 +57,7 @@ func (d *DB) Stats() Stats {
 		defer d.lifetime.Leave()
 		m := d.engine.Metrics()
 		s.StateBytes, s.CompactionDebt = m.DiskSpaceUsage(), m.Compact.EstimatedDebt
-		s.CompactedBytes = m.Total().TableBytesCompacted
+		s.CompactedBytes, s.Sublevels = m.Total().TableBytesCompacted, int(m.Levels[0].Sublevels)
 		s.CacheBytes, s.CacheHits, s.CacheMisses = m.BlockCache.Size, m.BlockCache.Hits, m.BlockCache.Misses
 	}
 	return s

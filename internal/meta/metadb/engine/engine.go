@@ -51,6 +51,8 @@ type Engine struct {
 	options     *pebble.Options
 	compactions *compactor.Scheduler
 
+	stalls stalls
+
 	staged, scrubs atomic.Uint64 // tables, and passes
 }
 
@@ -96,17 +98,20 @@ func (e *Engine) NewOptions() *pebble.Options {
 					e.lifetime.fail(err)
 				}
 			}),
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.fail(info.Details) },
-			FlushEnd:       func(pebble.FlushInfo) { e.config.OnFlush() },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.lifetime.fail(info.Details) },
+			FlushEnd:        func(pebble.FlushInfo) { e.config.OnFlush() },
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { e.stalls.begin(e.config.Log, info.Reason) },
+			WriteStallEnd:   e.stalls.end,
 		},
 	}
 	for i := range o.Levels {
 		o.TargetFileSizes[i] = min(int64(8<<20)<<i, tableBytes)
-		// Creating a file looks up keys that are not there, at the last level too.
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		o.Levels[i].BlockSize = 8 << 10
 		o.Levels[i].IndexBlockSize = 128 << 10
 	}
+	// Pebble's Get never reads the last level's filters. They would be a twentieth of the disk, and most of a large database's cache.
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An ingestion that is queued like a memtable relies on Pebble's own log.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }

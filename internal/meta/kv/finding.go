@@ -26,22 +26,26 @@ const (
 
 // Findings keeps them. Speculations on any goroutine read it, and the Written that it belongs to changes it.
 type Findings struct {
-	byName  sync.Map // Hash → *finding
-	watches map[Hash]*watch
-	size    int
+	byName sync.Map            // Hash → *finding
+	byKey  map[Hash][]*finding // that have read it
+	size   int
 }
-
-// A watch is on one key, for all the findings that have read it.
-type watch struct{ ended atomic.Bool }
 
 type finding struct {
-	name    Hash
-	value   any
-	asOf    uint64 // the last record of the snapshot that it was worked out from
-	reads   []Hash
-	size    int
-	watches []*watch // nil until it is kept
+	state atomic.Uint32
+	name  Hash
+	value any
+	asOf  uint64 // the last record of the snapshot that it was worked out from
+	reads []Hash
+	size  int
 }
+
+// The states of a finding, in order.
+const (
+	isNew = iota
+	isKept
+	hasEnded
+)
 
 // NameOf returns a name for Find. kind tells one rule's findings from another's.
 func NameOf(kind byte, a, b, c uint64) Hash {
@@ -69,11 +73,11 @@ func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) 
 			return value, true
 		}
 	}
-	search := &search{s, finding{name: name, asOf: s.asOf, size: perFinding}}
+	search := search{s, &finding{name: name, asOf: s.asOf, size: perFinding}}
 	value := work(search)
 	if value != nil {
 		search.value = value
-		s.findings = append(s.findings, new(search.finding))
+		s.findings = append(s.findings, search.finding)
 	}
 	return value, false
 }
@@ -81,10 +85,10 @@ func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) 
 // A search is the Reader of a finding that is being worked out.
 type search struct {
 	speculation *Speculation
-	finding
+	*finding
 }
 
-func (s *search) Get(key []byte) ([]byte, bool) {
+func (s search) Get(key []byte) ([]byte, bool) {
 	value, ok := s.speculation.snapshot.Get(key)
 	if hash := HashOf(key); !slices.Contains(s.reads, hash) {
 		s.reads, s.size = append(s.reads, hash), s.size+perWatch+len(value)
@@ -92,70 +96,68 @@ func (s *search) Get(key []byte) ([]byte, bool) {
 	return value, ok
 }
 
-func (s *search) Peek(key []byte) ([]byte, bool) { return s.Get(key) }
+func (s search) Peek(key []byte) ([]byte, bool) { return s.Get(key) }
 
-func (s *search) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+func (s search) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	(*watched)(s.speculation).Scan(lo, hi, visit)
 }
 
-// standing returns a finding that is true of a snapshot, or nil. A watch ends before any snapshot has the write.
+// standing returns a finding that is true of a snapshot, or nil. A finding ends before any snapshot has the write that ends it.
 func (k *Findings) standing(name Hash, asOf uint64) *finding {
 	if kept, ok := k.byName.Load(name); ok {
-		if f := kept.(*finding); f.asOf <= asOf && f.isWatched() {
+		if f := kept.(*finding); f.asOf <= asOf && f.state.Load() == isKept {
 			return f
 		}
 	}
 	return nil
 }
 
-func (f *finding) isWatched() bool {
-	return f.watches != nil && !slices.ContainsFunc(f.watches, func(w *watch) bool { return w.ended.Load() })
-}
-
 // keep is for a new finding that is still true.
-func (k *Findings) keep(f *finding) {
+func (w *Written) keep(f *finding) {
+	k := &w.Findings
 	if k.size+f.size > findingsRoom {
-		k.forgetAll()
+		w.forgetFindings()
 	}
-	k.size += f.size
-	if k.watches == nil {
-		k.watches = map[Hash]*watch{}
+	if k.size += f.size; k.byKey == nil {
+		k.byKey = map[Hash][]*finding{}
 	}
-	f.watches = make([]*watch, len(f.reads))
-	for i, hash := range f.reads {
-		if f.watches[i] = k.watches[hash]; f.watches[i] == nil {
-			f.watches[i] = new(watch)
-			k.watches[hash] = f.watches[i]
-		}
+	for _, hash := range f.reads {
+		slot, _ := w.slot(hash)
+		slot.watched, k.byKey[hash] = true, append(k.byKey[hash], f)
 	}
+	f.state.Store(isKept)
 	k.byName.Store(f.name, f)
 }
 
-func (k *Findings) noteWrite(hash Hash) {
-	if w := k.watches[hash]; w != nil {
-		w.ended.Store(true)
-		delete(k.watches, hash)
+// end ends the findings that have read a key.
+func (k *Findings) end(hash Hash) {
+	for _, f := range k.byKey[hash] {
+		f.state.Store(hasEnded)
 	}
+	delete(k.byKey, hash)
 }
 
-func (k *Findings) forgetAll() {
+func (w *Written) forgetFindings() {
+	k := &w.Findings
 	k.byName.Clear()
-	for _, w := range k.watches {
-		w.ended.Store(true)
+	for hash := range k.byKey {
+		slot, _ := w.slot(hash)
+		slot.watched = false
+		k.end(hash)
 	}
-	k.watches, k.size = nil, 0
+	k.byKey, k.size = nil, 0
 }
 
 // vouchFor reports whether a speculation's findings are true in its turn, and keeps the new ones that are.
-// One whose watches have ended may only have been forgotten, so the table has the last word.
+// One that has ended may only have been forgotten, so the table has the last word.
 func (w *Written) vouchFor(s *Speculation) bool {
 	for _, f := range s.findings {
-		switch {
-		case f.isWatched():
+		switch state := f.state.Load(); {
+		case state == isKept:
 		case w.AnySince(s.asOf, f.reads):
 			return false
-		case f.watches == nil:
-			w.Findings.keep(f)
+		case state == isNew:
+			w.keep(f)
 		}
 	}
 	return true

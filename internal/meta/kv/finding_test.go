@@ -66,7 +66,7 @@ func TestAFindingLastsUntilItsKeyIsWritten(t *testing.T) {
 	want("on a snapshot from before the finding", f.start(old, oldRecord, "to"), "repeated")
 
 	using, overtaken := f.startNow(), f.startNow()
-	f.written.Findings.forgetAll()
+	f.written.forgetFindings()
 	want("forgotten while in use", using, "c 4")
 	f.write("from", "d")
 	want("forgotten, and then written", overtaken, "repeated")

@@ -31,7 +31,7 @@ var (
 	clients = flag.Int("clients", 24, "how many clients BenchmarkThePrimary has")
 	writers = flag.Int("writers", 3072, "how many saves BenchmarkThePrimary keeps in flight")
 	profile = flag.String("primary-profile", "", "a file for a profile of the primary's first 5 s in BenchmarkThePrimary")
-	flags   = flag.String("up", "", "further flags for the `twinfs up` of BenchmarkThePrimary")
+	flags   = flag.String("up", "", "further flags for `twinfs up`")
 )
 
 // receipts stands in for the stores, with their key. No contents are stored, so the grid is of no use afterwards.
@@ -128,6 +128,9 @@ func startWriters(b *testing.B, g *gridtest.Grid) []writer {
 // BenchmarkThePrimary reports the rate of saves when only the metadata servers work for them, and each server's
 // processor time for one. Give it -benchtime 1000000x. GOMAXPROCS in the environment limits the servers too.
 func BenchmarkThePrimary(b *testing.B) {
+	if b.N < *writers {
+		return
+	}
 	g := gridtest.Start(b, append([]string{"--mounts=0"}, strings.Fields(*flags)...)...)
 	g.WaitHealthy()
 	all := startWriters(b, g)
@@ -144,7 +147,7 @@ func BenchmarkThePrimary(b *testing.B) {
 
 	var saved atomic.Int64
 	var profiling errgroup.Group
-	if *profile != "" && b.N > 1 {
+	if *profile != "" {
 		profiling.Go(func() error { return saveProfile(g, primary) })
 	}
 	group, ctx := errgroup.WithContext(b.Context())
@@ -168,8 +171,7 @@ func BenchmarkThePrimary(b *testing.B) {
 	b.ReportMetric(1e6*(ownAfter-own)/float64(b.N), "primary-µs")
 	b.ReportMetric(1e6*(sequencerAfter-sequencer)/float64(b.N), "sequencer-µs")
 	b.ReportMetric(1e6*(followersAfter-followers)/float64(b.N), "followers-µs")
-	sorted := slices.Sorted(slices.Values(slices.Concat(waits...)))
-	b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(p99(slices.Concat(waits...)), "p99-ms")
 	if err := profiling.Wait(); err != nil {
 		b.Fatal(err)
 	}

@@ -19,6 +19,7 @@ import (
 // snapshot. The queue alone decides the order. In a job's turn, the sequencer checks that the run ahead read
 // nothing which has been written since, and then only adds the run's differences to the counters (kv.Speculation).
 // A job is run in its turn if its run ahead has failed, is out of date, or has not begun.
+// A creation's run ahead reuses what earlier ones found out about its directory (namespace/mould.go).
 //
 // A change keeps the time of its run ahead. That is later than the time of every change which it could
 // see, so dates are out of order only among changes that were in flight together, and read nothing of each other.
@@ -144,15 +145,27 @@ func (p *Primary) runAhead(changes []*change) {
 	}
 }
 
-// isWorthRunningAhead reports whether the sequencer is busy, and the change is cheap and likely to stand.
+// isWorthRunningAhead reports whether the sequencer is busy, and the change is cheap.
 // The sequencer waits for a run ahead that has begun, and charges no rest for that.
 func (c *change) isWorthRunningAhead() bool {
+	return (c.primary.sequencer.jobs.Len() >= busyQueue || CheckRunsAhead.Load()) && c.isCheap()
+}
+
+// isCheap reports whether a change is small, and its run ahead likely to stand.
+func (c *change) isCheap() bool {
 	const few = 8
-	if s := c.primary.sequencer; s.jobs.Len() < busyQueue && !CheckRunsAhead.Load() {
-		return false
-	}
 	simple := c.GetCreate() != nil || c.GetSave() != nil || c.GetRemove() != nil || c.GetSetAttr() != nil || c.GetSetXattr() != nil
 	return simple && !c.Retry && !c.diskFull && c.repairs == maxRepairs && c.Cost.Stream <= batchBytes && len(c.save.GetEdits())+len(c.save.GetUploads()) <= few
+}
+
+// castInTurn is for a creation whose turn has come first. Only a speculation can use a mould, and even with its settling that is the quicker way.
+func (c *change) castInTurn(env namespace.Env) {
+	s := c.primary.sequencer
+	c.ahead = runAhead{env: env}
+	c.ahead.speculation = kv.Speculate(s.view, s.view.Seq(), &s.written.Findings, func(tx kv.Txn) bool {
+		c.proposal = namespace.Propose(tx, env, c.Request)
+		return c.proposal.Reply.Failure == nil
+	})
 }
 
 func (c *change) runOn(view *metadb.View) {
@@ -188,6 +201,10 @@ func (c *change) make(tx kv.Txn, env namespace.Env) *wire.Reply {
 		c.ahead.speculation = nil
 	}
 	return p.rules.Contain(env.Peer, func() *wire.Reply {
+		if c.turnCameFirst && c.isCheap() && namespace.FitsAMould(&env.Peer, c.Request) {
+			c.castInTurn(env)
+		}
+		c.turnCameFirst = false
 		writes := p.sequencer.settle(&c.ahead, tx, env)
 		if writes == nil {
 			return namespace.Change(tx, env, c.Request)

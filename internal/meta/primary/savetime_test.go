@@ -24,6 +24,7 @@ import (
 //
 //	project  it is in a project with quotas, a trash, versions and a snapshot, under a centre's credential
 //	inline   the contents are in the records
+//	in turn  nothing is run ahead, as under a light load
 //	shared   each directory has a writer on every mount; otherwise it has one, whose mount holds it
 type batchJob struct {
 	*crowd
@@ -193,7 +194,7 @@ func BenchmarkASave(b *testing.B) {
 	procs.LeaveRoom(procs.MetaRoom)
 	procs.PaceCollector()
 	procs.PreferHugePages(cacheBytes)
-	for _, kind := range []string{"held", "held,project", "held,inline", "held,project,inline", "shared"} {
+	for _, kind := range []string{"held", "held,project", "held,inline", "held,project,inline", "shared", "held,in turn", "held,project,in turn"} {
 		b.Run(kind, func(b *testing.B) {
 			database, err := metadb.Open(vfs.Default, b.TempDir(), metadb.Options{CacheBytes: cacheBytes, JournalBytes: 256 << 20})
 			if err != nil {
@@ -220,6 +221,9 @@ func timeSaves(b *testing.B, j *batchJob) {
 			var batches []*batch
 			beside.run(func() {
 				j.send(saves[:min(len(saves), 768)])
+				if j.is("in turn") {
+					j.ahead.changes = nil
+				}
 				j.ahead.drain(j.runAhead)
 			})
 			sequencer.run(func() { batches = j.number() })

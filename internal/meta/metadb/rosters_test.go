@@ -88,6 +88,9 @@ func TestARosterHidesNoNameFromAnyView(t *testing.T) {
 			dir, from, put := random.Uint64N(dirs), random.IntN(names-100), random.IntN(2) == 0
 			applyNames(t, l, dir, from, from+100, put)
 			next := state{l.View(Latest), states[len(states)-1].has}
+			if step%2 == 0 {
+				next.ExpectCreations()
+			}
 			for i := range 100 {
 				next.has[dir][from+i] = put
 			}

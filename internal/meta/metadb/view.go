@@ -53,16 +53,17 @@ const (
 // A View is a kv.Reader of the keys as of one record. It is for one goroutine at
 // a time, and must be closed.
 type View struct {
-	history   *history
-	base      *base // nil once closed, or if the database had stopped
-	overlay   overlay
-	epochs    epochs
-	seq       uint64
-	committed uint64
-	needs     uint64
-	cursors   *cursors // nil unless ExpectWalk was called
-	keysRead  uint64
-	err       error
+	history      *history
+	base         *base // nil once closed, or if the database had stopped
+	overlay      overlay
+	epochs       epochs
+	seq          uint64
+	committed    uint64
+	needs        uint64
+	cursors      *cursors // nil unless ExpectWalk was called
+	forCreations bool
+	keysRead     uint64
+	err          error
 }
 
 // View returns the keys as they are now.
@@ -124,13 +125,19 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 		return v.seek(key)
 	}
 	rows, isRow := v.history.rows, !kv.IsSeldomRead(key)
-	if isRow {
+	var absent, worthSeeking bool
+	if v.forCreations {
+		absent, worthSeeking = v.lacks(key)
+	}
+	if isRow && !absent {
 		if value, known := rows.find(key, v.base.position); known {
 			return value, value != nil
 		}
 	}
-	vacant, worthSeeking := v.isVacant(key)
-	if vacant || v.history.rosters.lack(key, v.base.position) {
+	if !v.forCreations {
+		absent, worthSeeking = v.lacks(key)
+	}
+	if absent {
 		return nil, false
 	}
 	value, closer, err := v.base.snapshot.Get(key)
@@ -151,6 +158,15 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 		rows.offer(key, value, v.base.position)
 	}
 	return value, value != nil
+}
+
+// ExpectCreations prepares the view for look-ups of names and numbers that are mostly unused. The row of such a key is in a cold bucket, if anywhere.
+func (v *View) ExpectCreations() { v.forCreations = true }
+
+// lacks is isVacant, or the word of a roster.
+func (v *View) lacks(key []byte) (absent, worthSeeking bool) {
+	absent, worthSeeking = v.isVacant(key)
+	return absent || v.history.rosters.lack(key, v.base.position), worthSeeking
 }
 
 // Scan implements kv.Reader.

@@ -140,6 +140,7 @@ func (p *Primary) workAhead() {
 func (p *Primary) runAhead(changes []*change) {
 	view := p.database.View(metadb.Latest)
 	defer view.Close()
+	view.ExpectCreations()
 	for _, c := range changes {
 		c.claimed.Do(func() { c.runOn(view) })
 	}

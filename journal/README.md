@@ -319,3 +319,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
 - [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
 - [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
+- [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.

@@ -127,14 +127,15 @@ func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, content
 	var failed error
 	merged := map[uint64]bool{}
 	lo, hi := catalog.FileKeys()
-	err := old.ChangedKeys(fork, lo, hi, func(key []byte) bool {
+	noteIfMerged := func(ino uint64) bool {
 		var lacks bool
-		if lacks, failed = c.lacksGivenUpBlob(catalog.FileOf(key)); lacks {
-			merged[catalog.FileOf(key)] = true
+		if lacks, failed = c.lacksGivenUpBlob(ino); lacks {
+			merged[ino] = true
 		}
 		failed = cmp.Or(failed, ctx.Err())
 		return failed == nil
-	})
+	}
+	err := old.ChangedKeys(fork, lo, hi, func(key []byte) bool { return noteIfMerged(catalog.FileOf(key)) })
 	compare := func(ino uint64) bool {
 		delete(merged, ino)
 		failed = cmp.Or(ctx.Err(), c.compare(ctx, ino), then.Err(), now.Err())
@@ -142,7 +143,12 @@ func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, content
 	}
 	visit := func(key []byte) bool { return compare(namespace.InodeOf(key)) }
 	if lo, hi = namespace.InodeKeys(); err == nil && failed == nil {
-		err = old.ChangedKeys(fork, lo, hi, visit)
+		err = old.ChangedKeys(fork, lo, hi, func(key []byte) bool {
+			if ino := namespace.InodeOf(key); namespace.SameInode(then, now, ino) { // only the head that lodges with it has changed
+				return noteIfMerged(ino)
+			}
+			return visit(key)
+		})
 	}
 	if errors.Is(err, metadb.ErrTrimmed) {
 		// This also lists files that only the grid has changed, which is the safe side.

@@ -26,11 +26,11 @@
 //
 // The keys, with numbers in big-endian order:
 //
-//	F ino                  a file's head, with the root of its extents and one blob
+//	F ino                  a file's head, with the root of its extents and one blob, unless it lodges with the inode (lodging.go)
 //	E ino page             a further page of the tree of extents
 //	B ino session number   a further blob
 //	Y ino session number   an inline blob's bytes
-//	H ino session number   a blob's pedigree: its digest, once it is on the stores
+//	H ino session number   a blob's pedigree: its digest, once it is on the stores, unless the head has that
 //	G ino                  the dead bytes in a file's mostly dead blobs
 //	V ino version          an earlier version: the root of its extents
 //	R ino session number   a retired blob, which only earlier versions use

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -25,8 +24,8 @@ func Check(r kv.Reader) error {
 			}
 		})
 	})
-	c.scan(headKey(0), 1, func(key, _ []byte) bool {
-		c.checkFile(binary.BigEndian.Uint64(key[1:]))
+	c.eachFile(func(ino uint64) bool {
+		c.checkFile(ino)
 		return len(c.faults) < maxFaults
 	})
 	c.checkStores()
@@ -85,6 +84,10 @@ func (c *checker) checkPages(f *file, p *page, visit func(Extent)) {
 
 func (c *checker) checkFile(ino uint64) {
 	f, _ := c.open(ino)
+	if f.lodges {
+		_, another := c.r.Get(headKey(ino))
+		c.require(!another, "inode %d has two heads", ino)
+	}
 	used, reach := make(map[BlobID]uint64), make(map[BlobID]uint64)
 	c.checkPages(f, f.root, func(e Extent) {
 		c.require(e.Length > 0, "inode %d has an empty extent at %d", ino, e.Offset)

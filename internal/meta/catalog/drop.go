@@ -50,7 +50,7 @@ func (f *file) dropSome() (done bool) {
 	f.clearWaste()
 	f.flushPages()
 	f.recount()
-	f.tx.Delete(headKey(f.ino))
+	f.deleteHead()
 	return true
 }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// head is the value of a file's own key. A file that was written once has no other.
+// head is all that the catalog has of a file that was written once. lodging.go says where it is kept.
 type head struct {
 	version uint64     // of its layout; at least the number of the record that last saved it
 	savedAt wire.Sites // the sites that its last save was meant for, and see noteReached
@@ -18,12 +18,14 @@ type head struct {
 	kept    versionsHead
 	first   *Blob // one of its blobs, or nil
 	root    *page // of its extents
+
+	firstPedigree *pedigree // nil if first has none, or has that under a key of its own
 }
 
 func (h *head) encode(ino uint64) []byte {
 	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
-	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
-		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}, h.kept.payer != 0))
+	v := appendUints(newValue(102+10*h.root.len()), h.version, h.blobs,
+		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}, h.kept.payer != 0, h.firstPedigree != nil))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
 		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.token), string(h.holders))
@@ -37,13 +39,16 @@ func (h *head) encode(ino uint64) []byte {
 	if h.first != nil {
 		v = h.first.append(v)
 	}
+	if h.firstPedigree != nil {
+		v = h.firstPedigree.append(v)
+	}
 	return h.root.append(v, ino)
 }
 
 func (d *decoder) head(ino uint64) (h head) {
-	var site0, site1, plain, hasBlob, hasKept, hasPayer bool
+	var site0, site1, plain, hasBlob, hasKept, hasPayer, hasPedigree bool
 	d.uints(&h.version, &h.blobs)
-	d.bits(&site0, &site1, &plain, &hasBlob, &hasKept, &hasPayer)
+	d.bits(&site0, &site1, &plain, &hasBlob, &hasKept, &hasPayer, &hasPedigree)
 	h.savedAt = wire.Sites(packBits(site0, site1))
 	if !plain {
 		d.uints(&h.churn, &h.review)
@@ -59,6 +64,11 @@ func (d *decoder) head(ino uint64) (h head) {
 	}
 	if hasBlob {
 		h.first = d.blob(ino)
+	}
+	if hasPedigree {
+		if h.firstPedigree = new(d.pedigree()); !hasBlob {
+			d.Fail()
+		}
 	}
 	h.root = d.page(ino)
 	return h
@@ -76,8 +86,9 @@ type file struct {
 	*txnContext
 	head
 	ino     uint64
+	lodges  bool  // its head does, with its inode
 	counted tally // what the totals have for it
-	// numberedLater leaves the file's version, and its blob's place in a queue, to saving.number.
+	// numberedLater leaves the file's version, its blob's place in a queue, and so its head, to saving.finish.
 	numberedLater bool
 	hadPages      bool // below its root, when asVersion was called
 
@@ -107,10 +118,11 @@ func (k *txnContext) newFile(ino uint64) *file {
 // open returns a file, and whether the catalog has it.
 func (k *txnContext) open(ino uint64) (*file, bool) {
 	var h head
-	if !k.load(headKey(ino), func(d *decoder) { h = d.head(ino) }) {
+	key, value, lodges := k.storedHead(ino)
+	if value == nil || !k.decode(key, value, func(d *decoder) { h = d.head(ino) }) {
 		return k.newFile(ino), false
 	}
-	return &file{txnContext: k, ino: ino, head: h, counted: h.shortAsOne()}, true
+	return &file{txnContext: k, ino: ino, head: h, lodges: lodges, counted: h.shortAsOne()}, true
 }
 
 // openContents is open for a caller that has the inode.
@@ -134,7 +146,9 @@ func (k *txnContext) openBlob(name BlobName) (*file, *Blob) {
 // flush writes the head and the changed pages, and brings the totals up to date.
 func (f *file) flush() {
 	f.flushPages()
-	f.tx.Put(headKey(f.ino), f.encode(f.ino))
+	if !f.numberedLater {
+		f.putHead(f.tx)
+	}
 	f.recount()
 }
 
@@ -262,7 +276,7 @@ func (f *file) remove(b *Blob) {
 	}
 	if b.Inline != 0 {
 		f.tx.Delete(inlineKey(f.ino, b.ID))
-	} else {
+	} else if !f.headHasPedigreeOf(b) {
 		f.tx.Delete(pedigreeKey(f.ino, b.ID))
 	}
 	f.unlist(b)
@@ -282,7 +296,7 @@ func (f *file) unlist(b *Blob) {
 	}
 	f.blobs--
 	if b == f.first {
-		f.first = nil
+		f.first, f.firstPedigree = nil, nil
 	} else {
 		f.tx.Delete(blobKey(f.ino, b.ID))
 	}

@@ -11,10 +11,8 @@ import (
 
 // EachFile visits the inodes that have contents.
 func EachFile(r kv.Reader, visit func(ino uint64)) {
-	reading(r).scan(headKey(0), 1, func(key, _ []byte) bool {
-		if len(key) == inoPrefix {
-			visit(binary.BigEndian.Uint64(key[1:]))
-		}
+	reading(r).eachFile(func(ino uint64) bool {
+		visit(ino)
 		return true
 	})
 }
@@ -56,7 +54,7 @@ func CheckContents(r kv.Reader, ino uint64, c Contents) error {
 	return f.close()
 }
 
-// FileKeys returns the range of keys that holds the files' heads. Whatever changes a file's extents writes its key there.
+// FileKeys returns the range of keys for heads that do not lodge. Whatever changes a file's extents writes its key there, or its inode's.
 func FileKeys() (lo, hi []byte) { return headKey(0), kv.PrefixEnd(headKey(0)[:1]) }
 
 // FileOf returns the number of the inode that has a key in that range.

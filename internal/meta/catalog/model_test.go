@@ -28,7 +28,9 @@ func TestFilesMatchAByteSliceWhateverHappensToTheirCopies(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		m := &model{world: newWorld(t), random: random, want: map[uint64][]byte{}}
 		step := func(do func()) func(*rapid.T) { return func(*rapid.T) { do() } }
+		m.setRetired(random.IntN(2) == 0)
 		t.Repeat(map[string]func(*rapid.T){
+			"retire":   step(func() { m.setRetired(true) }),
 			"edit":     step(func() { m.edit(1+random.IntN(2), 1+random.IntN(4), 600) }),
 			"scatter":  step(func() { m.edit(1+random.IntN(12), random.IntN(300), 4) }),
 			"drop":     step(m.dropOne),

@@ -7,8 +7,8 @@ import (
 )
 
 // A pedigree tells a blob's real copies from any that its writer uploaded with the same name, size and
-// checksum, and other bytes. It has a key of its own. The blobs of release
-// 0.1.0 have none, and nor do merged ones, whose names no client can use.
+// checksum, and other bytes. A lodging head has that of its first blob, and any other has a key of its own.
+// The blobs of release 0.1.0 have none, and nor do merged ones, whose names no client can use.
 type pedigree struct {
 	digest string // SHA-256
 	// former are the last copies that counted until their stores were given up.
@@ -24,12 +24,35 @@ const maxFormer = 8
 
 func pedigreeKey(ino uint64, id BlobID) []byte { return inoKey('H', ino, id.Session, id.Number) }
 
-func (f *file) putPedigree(b *Blob, p pedigree) {
-	v := appendUints(appendString(newValue(40), p.digest), uint64(len(p.former)))
+func (p *pedigree) append(v []byte) []byte {
+	v = appendUints(appendString(v, p.digest), uint64(len(p.former)))
 	for _, c := range p.former {
 		v = appendUints(v, uint64(c.store), c.serial)
 	}
-	f.tx.Put(pedigreeKey(f.ino, b.ID), v)
+	return v
+}
+
+func (d *decoder) pedigree() (p pedigree) {
+	p.digest = string(d.Bytes())
+	for range d.count() {
+		p.former = append(p.former, copyName{uint32(d.upTo(math.MaxUint32)), d.Uint()})
+	}
+	return p
+}
+
+func (f *file) headHasPedigreeOf(b *Blob) bool { return f.firstPedigree != nil && f.first.ID == b.ID }
+
+// putPedigree may leave the writing to flush.
+func (f *file) putPedigree(b *Blob, p pedigree) {
+	if f.headHasPedigreeOf(b) || f.lodges && f.first != nil && f.first.ID == b.ID {
+		f.firstPedigree = &p
+	} else {
+		f.putPedigreeApart(b, p)
+	}
+}
+
+func (f *file) putPedigreeApart(b *Blob, p pedigree) {
+	f.tx.Put(pedigreeKey(f.ino, b.ID), p.append(newValue(40)))
 }
 
 // pedigree has no digest if none is known.
@@ -38,12 +61,10 @@ func (f *file) pedigree(b *Blob) (p pedigree) {
 		sum := sha256.Sum256(f.inlineBytes(b))
 		return pedigree{digest: string(sum[:])}
 	}
-	f.load(pedigreeKey(f.ino, b.ID), func(d *decoder) {
-		p.digest = string(d.Bytes())
-		for range d.count() {
-			p.former = append(p.former, copyName{uint32(d.upTo(math.MaxUint32)), d.Uint()})
-		}
-	})
+	if f.headHasPedigreeOf(b) {
+		return *f.firstPedigree
+	}
+	f.load(pedigreeKey(f.ino, b.ID), func(d *decoder) { p = d.pedigree() })
 	return p
 }
 

@@ -45,6 +45,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	if env.KeepAs != 0 {
 		s.keep(env.KeepAs, 0, replaced)
 	}
+	s.lodges = s.lodges || c.Generation == 0 && s.mayLodge()
 	s.commit(uploads)
 	if env.FirstSummary != nil && c.Generation == 0 {
 		*env.FirstSummary = s.summary(env)
@@ -343,20 +344,20 @@ func (s *saving) finish() error {
 	if s.sumsKnown { // it has needed other places too
 		return errInTurn
 	}
+	mayLodge := s.lodges
 	var drafted []byte // the head, once the Difference has had its first run
-	key := headKey(s.ino)
 	err := kv.Add(s.tx, func(tx kv.Txn) error {
 		if err := s.number(tx); err != nil || drafted == nil {
 			return err
 		}
-		if head, _ := tx.Get(key); !slices.Equal(head, drafted) {
+		// Its new numbers may change its length, and so where it belongs.
+		_, head, lodged := reading(tx).storedHead(s.ino)
+		if !slices.Equal(head, drafted) || lodged != (len(s.putHead(tx)) <= maxLodged && mayLodge) {
 			return errInTurn
 		}
-		tx.Put(key, s.encode(s.ino))
 		return nil
 	})
-	drafted = s.encode(s.ino)
-	s.tx.Put(key, drafted)
+	drafted = s.putHead(s.tx)
 	return err
 }
 

@@ -95,6 +95,9 @@ func (f *file) freePage(id uint64) {
 
 // retire is for a blob that the newest generation no longer uses, and a version may.
 func (f *file) retire(b *Blob) {
+	if f.headHasPedigreeOf(b) {
+		f.putPedigreeApart(b, *f.firstPedigree)
+	}
 	f.unlist(b)
 	b.retiredUnder = f.kept.newest
 	f.chargeTo(b, f.kept.payerOf(b))

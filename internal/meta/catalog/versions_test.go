@@ -31,6 +31,7 @@ func TestVersionsKeepTheirBytesWhateverHappensToTheFile(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		m := &versionedModel{model: &model{world: newWorld(t), random: random, want: map[uint64][]byte{}}, kept: map[uint64]keptVersion{}}
+		m.setRetired(random.IntN(2) == 0)
 		step := func(do func()) func(*rapid.T) { return func(*rapid.T) { do() } }
 		t.Repeat(map[string]func(*rapid.T){
 			"edit":    step(func() { m.keeping(func() { m.edit(1+random.IntN(2), 1+random.IntN(4), 600) }) }),

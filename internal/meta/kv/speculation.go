@@ -92,7 +92,7 @@ type Speculation struct {
 
 	room struct { // for a small save, which then needs no further allocation
 		reads       [16]Hash
-		findings    [4]*finding
+		findings    [5]*finding
 		differences [6]difference
 		theirReads  [12]Hash
 		theirWrites [8]write

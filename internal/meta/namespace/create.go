@@ -76,7 +76,9 @@ func (c *call) create(op *wire.Create) (result, error) {
 			return result{}, err
 		}
 	}
-	n.store(c.tx)
+	if op.Save == nil || op.Change != nil || len(op.Xattrs)+len(op.Digests) > 0 { // or else applySave has stored it as it is
+		n.store(c.tx)
+	}
 	if op.Hold {
 		return res, c.hold(p.dir)
 	}

@@ -184,11 +184,12 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 
 // glance is loadInode for a caller that only looks at a few fields, and so needs no inode on the heap.
 func (n *inode) glance(r kv.Reader, ino uint64) (found bool) {
-	value, ok := r.Get(inodeKey(ino))
+	value, ok := storedInode(r, ino)
 	return ok && n.decode(ino, value) == nil && !n.reclaiming
 }
 
 func (n *inode) decode(ino uint64, value []byte) error {
+	value, _, _ = kv.SplitInode(value)
 	r := codec.NewReader(value)
 	flags := r.Uint()
 	if flags >= endOfFlags {
@@ -265,9 +266,16 @@ func (n *inode) decode(ino uint64, value []byte) error {
 	return r.Close("inode")
 }
 
+// storedInode returns an inode as it is encoded, without any head that lodges with it.
+func storedInode(r kv.Reader, ino uint64) (value []byte, ok bool) {
+	value, ok = r.Get(inodeKey(ino))
+	value, head, _ := kv.SplitInode(value)
+	return value, ok && (len(value) > 0 || head == nil)
+}
+
 // loadAnyInode is loadInode, even for one that is being reclaimed.
 func loadAnyInode(r kv.Reader, ino uint64) (*inode, error) {
-	value, ok := r.Get(inodeKey(ino))
+	value, ok := storedInode(r, ino)
 	if !ok {
 		return nil, wire.Gone
 	}
@@ -289,7 +297,11 @@ func (n *inode) store(tx *quota.Txn) {
 	n.preserve(tx)
 	n.restamp(tx)
 	n.countExposure(tx)
-	tx.Put(inodeKey(n.ino), n.encode())
+	if n.contents.Generation > 0 {
+		kv.PutInode(tx, inodeKey(n.ino), n.encode())
+	} else { // it has no head, and a Shadow could not read the key of a new inode
+		tx.Put(inodeKey(n.ino), n.encode())
+	}
 	charge := n.charge()
 	tx.Move(n.charged, charge)
 	n.charged = charge

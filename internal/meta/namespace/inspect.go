@@ -145,8 +145,15 @@ func Namesake(r kv.Reader, f *File) (*File, error) {
 }
 
 // InodeKeys returns the range of keys that holds the inodes. Whatever changes a
-// file's contents, names or attributes writes its key there.
+// file's contents, names or attributes writes its key there. So may repair.
 func InodeKeys() (lo, hi []byte) { return inodeKey(0), []byte{inodeTable + 1} }
+
+// SameInode reports whether two states both have an inode, and the very same. Its head in the catalog may differ.
+func SameInode(a, b kv.Reader, ino uint64) bool {
+	one, found := storedInode(a, ino)
+	other, _ := storedInode(b, ino)
+	return found && string(one) == string(other)
+}
 
 // InodeOf returns the number of the inode that has a key in that range.
 func InodeOf(key []byte) uint64 {

@@ -1,12 +1,17 @@
 package namespace
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+)
 
 // The first byte of each kind of key. Numbers in keys are big-endian and eight
 // bytes long. Package accounts owns 'a', package locks 'k' and 'l',
 // package quota 'q', and package writers 'y'.
 const (
-	inodeTable     = 'i' // ino: an inode
+	inodeTable = kv.InodeTable // ino: an inode, and perhaps its head in the catalog; see kv/lodging.go
+
 	entryTable     = 'd' // directory, name: the inode's number and type
 	activityTable  = 't' // directory: what changes with every entry
 	aliasTable     = 'n' // ino, directory, name: a name other than the one in the inode, and since when
@@ -45,7 +50,7 @@ const keyHead = 9
 
 func idOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
-func inodeKey(ino uint64) []byte { return key(inodeTable, ino, nil) }
+func inodeKey(ino uint64) []byte { return kv.InodeKey(ino) }
 
 func entryKey(dir uint64, name []byte) []byte { return key(entryTable, dir, name) }
 

@@ -213,7 +213,7 @@ func TestACastReadsNothingOfItsCallerOrDirectoryOrStores(t *testing.T) {
 			save.Brief = true
 		}
 		ran := kv.Speculate(read, c.record, &c.written.Findings, func(tx kv.Txn) bool { return Propose(tx, env, req).Reply.Failure == nil })
-		if ran == nil || bytes.ContainsAny(read.firstBytes, "asegS~qf") || bytes.Count(read.firstBytes, []byte{inodeTable}) > 2 {
+		if ran == nil || bytes.ContainsAny(read.firstBytes, "asegS~qf") || bytes.Count(read.firstBytes, []byte{inodeTable}) > 3 {
 			t.Errorf("%s: it ran: %v; it read from the tables %q", name, ran != nil, read.firstBytes)
 		}
 	}

@@ -119,7 +119,7 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if wasCopied(tx, ino) {
 		tx.Delete(copiedKey(ino))
 	}
-	tx.Delete(inodeKey(ino))
+	kv.PutInode(tx, inodeKey(ino), nil)
 	tx.Delete(key(orphanTable, ino, nil))
 	return true, retire(tx, ino)
 }

@@ -135,7 +135,7 @@ func (n *inode) preserve(tx *quota.Txn) {
 	if old.imaging.stamp <= newest {
 		old.keepImage(tx, newest+1)
 		old.imaging.stamp = newest + 1
-		tx.Put(inodeKey(n.ino), old.encode())
+		kv.PutInode(tx, inodeKey(n.ino), old.encode())
 	}
 	n.imaging = old.imaging
 }

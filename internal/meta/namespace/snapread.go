@@ -70,15 +70,29 @@ func (s *snapshotReader) Get(key []byte) ([]byte, bool) {
 	}
 	n, stored := s.inode(idOf(key))
 	switch {
+	case key[0] == inodeTable:
+		value := s.withPresentHead(key, n)
+		return value, len(value) > 0
 	case n == nil:
 		return nil, false
-	case key[0] == xattrTable:
-		x, err := lastingXattrs(stored())
-		s.Err = cmp.Or(s.Err, err)
-		return x.encode(), true
 	}
-	n.heldBy, n.delegation = 0, 0
-	return n.encode(), true
+	x, err := lastingXattrs(stored())
+	s.Err = cmp.Or(s.Err, err)
+	return x.encode(), true
+}
+
+// withPresentHead returns the value of an inode's key. n is nil if the snapshot lacks the inode.
+func (s *snapshotReader) withPresentHead(key []byte, n *inode) []byte {
+	var shown, head []byte
+	if n != nil {
+		n.heldBy, n.delegation = 0, 0
+		shown = n.encode()
+	}
+	if n == nil || n.kind() == typeFile {
+		present, _ := s.Present.Get(key)
+		_, head, _ = kv.SplitInode(present)
+	}
+	return kv.JoinInode(shown, head)
 }
 
 // Peek implements kv.Reader. A value that lagged could be from before the snapshot.

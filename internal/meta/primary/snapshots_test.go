@@ -37,7 +37,7 @@ func (c *crowd) snapshot(name string) {
 
 // The first save in each directory after a snapshot also keeps the directory's old state, and that is counted here.
 func TestAHundredSnapshotsAddLittleButTheirStampsToASave(t *testing.T) {
-	const rounds, stampBytes = 32, 25
+	const rounds, stampBytes = 32, 26 // one is for the length of the inode's value, which they take past 127
 	var costs []saveCosts
 	for _, snapshots := range []int{0, 100} {
 		synctest.Test(t, func(t *testing.T) {

@@ -81,10 +81,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{12, 6.1, 255, 0.008, 1, 83}},
-		"own directories, inline": {false, true, saveCosts{11, 6.1, 1226, 0.008, 1, 88}},
-		"one directory, stored":   {true, false, saveCosts{12, 5.1, 231, 0.008, 1, 85}},
-		"one directory, inline":   {true, true, saveCosts{11, 5.1, 1202, 0.008, 1, 90}},
+		"own directories, stored": {false, false, saveCosts{10, 6.1, 255, 0.008, 1, 83}},
+		"own directories, inline": {false, true, saveCosts{9, 6.1, 1226, 0.008, 1, 88}},
+		"one directory, stored":   {true, false, saveCosts{10, 5.1, 231, 0.008, 1, 85}},
+		"one directory, inline":   {true, true, saveCosts{9, 5.1, 1202, 0.008, 1, 90}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

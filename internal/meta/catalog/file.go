@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"encoding/binary"
+
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -43,6 +45,12 @@ func (h *head) encode(ino uint64) []byte {
 		v = h.firstPedigree.append(v)
 	}
 	return h.root.append(v, ino)
+}
+
+// headWithVersion returns an encoded head with another version, which is its first field.
+func headWithVersion(head []byte, version uint64) []byte {
+	_, n := binary.Uvarint(head[1:])
+	return append(appendUints(newValue(len(head)+2), version), head[1+n:]...)
 }
 
 func (d *decoder) head(ino uint64) (h head) {

@@ -344,6 +344,12 @@ func (s *saving) finish() error {
 	if s.sumsKnown { // it has needed other places too
 		return errInTurn
 	}
+	if s.sums == nil && s.fresh[0].Need() == Nothing {
+		r := &renumbering{ino: s.ino, guess: s.env.Record}
+		err := kv.Add(s.tx, r.run)
+		r.drafted = s.putHead(s.tx)
+		return err
+	}
 	mayLodge := s.lodges
 	var drafted []byte // the head, once the Difference has had its first run
 	err := kv.Add(s.tx, func(tx kv.Txn) error {
@@ -359,6 +365,31 @@ func (s *saving) finish() error {
 	})
 	drafted = s.putHead(s.tx)
 	return err
+}
+
+// A renumbering is that Difference for a head which lacks only its version. It works
+// on the bytes, since all that the save has decoded is in another processor's cache.
+type renumbering struct {
+	ino, guess uint64
+	drafted    []byte // the head, once the Difference has had its first run
+}
+
+func (r *renumbering) run(tx kv.Txn) error {
+	version := kv.Record(tx, r.guess)
+	if r.drafted == nil {
+		return nil
+	}
+	key, head, lodges := reading(tx).storedHead(r.ino)
+	next := headWithVersion(r.drafted, version)
+	switch {
+	case !slices.Equal(head, r.drafted), len(next) <= maxLodged != (len(head) <= maxLodged):
+		return errInTurn
+	case lodges:
+		kv.PutHead(tx, key, next)
+	default:
+		tx.Put(key, next)
+	}
+	return nil
 }
 
 // errInTurn reaches no client, since a change that fails ahead of its turn is run again.

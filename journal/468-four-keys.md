@@ -36,7 +36,7 @@ It has room for what is planned. None of these is built, and each waits behind t
 
 ## What it gained
 
-`BenchmarkThePrimary` on a quiet machine, as in journal 465: the three followers took 84.5 µs for a save (78.4–88.7), and then 64.5 (61.7–64.5). The primary took 106 (99–111), and then 98 (93–100).
+`BenchmarkThePrimary` on a quiet machine, as in [journal 465](465-small-saves-where-the-time-goes.md): the three followers took 84.5 µs for a save (78.4–88.7), and then 64.5 (61.7–64.5). The primary took 106 (99–111), and then 98 (93–100).
 The rate is the sequencer's, and hardly changed. The bytes on disk for each file were not measured.
 
 ## What it costs

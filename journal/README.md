@@ -317,6 +317,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [441. Five attempts at the mount](441-five-attempts-at-the-mount.md). Each cured its own test, and broke another promise or only moved the bug.
 - [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
+- [465. Small saves: where the primary's time goes](465-small-saves-where-the-time-goes.md). The rate rose by two fifths, and the sequencer is still the limit.
 - [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
 - [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
 - [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.

@@ -338,3 +338,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [487. Callbacks by name](487-callbacks-by-name.md).
 - [490. The kernel keeps snapshots](490-the-kernel-keeps-snapshots.md).
 - [489. Guesses that are evicted unread](489-guesses-that-are-evicted-unread.md).
+- [465. Small saves: where the primary's time goes](465-small-saves-where-the-time-goes.md). The rate rose by two fifths, and the sequencer is still the limit.
+- [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
+- [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
+- [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.

@@ -33,6 +33,19 @@ func Add(tx Txn, d Difference) error {
 	return draft.speculation.add(d)
 }
 
+// AddLast is Add for a Difference whose keys the rest of the transaction leaves alone from then on. If the keys are
+// warm, a speculation does not run it at all before its turn. That run would only have brought them into memory.
+func AddLast(tx Txn, warm bool, d Difference) error {
+	draft := draftOf(tx)
+	if !warm || draft == nil || draft.speculation == nil {
+		return Add(tx, d)
+	}
+	s := draft.speculation
+	draft.differences++
+	s.differences = append(s.differences, difference{run: d, unrun: true, reads: len(s.theirReads), writes: len(s.theirWrites)})
+	return nil
+}
+
 // IsSpeculative reports whether a transaction is being run ahead of its turn.
 func IsSpeculative(r Reader) bool {
 	draft := draftOf(r)
@@ -70,12 +83,16 @@ type Speculation struct {
 	usesRecord bool
 	spoiled    bool // the run did something that Settle could not check
 
+	known    *Findings
+	findings []*finding // that it has used
+
 	differences []difference
 	theirReads  []Hash
 	theirWrites []write
 
 	room struct { // for a small save, which then needs no further allocation
-		reads       [40]Hash
+		reads       [16]Hash
+		findings    [5]*finding
 		differences [6]difference
 		theirReads  [12]Hash
 		theirWrites [8]write
@@ -84,16 +101,18 @@ type Speculation struct {
 
 type difference struct {
 	run        Difference
+	unrun      bool // see AddLast
 	usesRecord bool
 	// Its reads and writes end here in the speculation's lists, and begin where those of the one before it end.
 	reads, writes int
 }
 
 // Speculate runs a transaction on a snapshot that ends with record asOf. The transaction should be told that it is part of the next.
-// Speculate returns nil if do reports false, or if the run cannot be used: it scanned, or wrote a Difference's key outside of that.
-func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
-	s := &Speculation{snapshot: snapshot, asOf: asOf}
-	s.reads, s.differences = s.room.reads[:0], s.room.differences[:0]
+// Speculate returns nil if do reports false, or if the run cannot be used: it scanned, wrote a Difference's key outside of that, or wrote a finding's.
+// known must belong to the Written that will settle it.
+func Speculate(snapshot Reader, asOf uint64, known *Findings, do func(Txn) bool) *Speculation {
+	s := &Speculation{snapshot: snapshot, asOf: asOf, known: known}
+	s.reads, s.findings, s.differences = s.room.reads[:0], s.room.findings[:0], s.room.differences[:0]
 	s.theirReads, s.theirWrites = s.room.theirReads[:0], s.room.theirWrites[:0]
 	s.draft = Draft{base: (*watched)(s), speculation: s}
 	succeeded := do(&s.draft)
@@ -103,7 +122,13 @@ func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
 		return nil
 	}
 	for _, w := range s.draft.writes {
-		if slices.Contains(s.theirReads, HashOf(w.key)) {
+		if slices.Contains(s.theirReads, w.hash) {
+			return nil
+		}
+	}
+	for _, f := range s.findings {
+		isRead := func(w write) bool { return slices.Contains(f.reads, w.hash) }
+		if slices.ContainsFunc(s.draft.writes, isRead) || slices.ContainsFunc(s.theirWrites, isRead) {
 			return nil
 		}
 	}
@@ -115,6 +140,9 @@ func (s *Speculation) Size() int {
 	size := s.draft.Size() + 8*len(s.reads)
 	for _, w := range s.theirWrites {
 		size += len(w.key) + len(w.value)
+	}
+	for _, f := range s.findings {
+		size += 8 * len(f.reads)
 	}
 	return size
 }
@@ -129,9 +157,9 @@ func (s *Speculation) add(d Difference) error {
 }
 
 // get reads the snapshot as the Differences have left it.
-func (s *Speculation) get(key []byte) (value []byte, ok, byDifference bool) {
-	for _, w := range slices.Backward(s.theirWrites) {
-		if bytes.Equal(w.key, key) {
+func (s *Speculation) get(key []byte, hash Hash) (value []byte, ok, byDifference bool) {
+	for i := len(s.theirWrites) - 1; i >= 0; i-- {
+		if w := &s.theirWrites[i]; w.hash == hash && bytes.Equal(w.key, key) {
 			return w.value, w.value != nil, true
 		}
 	}
@@ -143,12 +171,13 @@ func (s *Speculation) get(key []byte) (value []byte, ok, byDifference bool) {
 type watched Speculation
 
 func (w *watched) Get(key []byte) ([]byte, bool) {
-	value, ok, byDifference := (*Speculation)(w).get(key)
+	hash := HashOf(key)
+	value, ok, byDifference := (*Speculation)(w).get(key, hash)
 	if byDifference { // so no Difference so far may come out otherwise
 		w.reads = append(w.reads, w.theirReads...)
 		w.usesRecord = w.usesRecord || slices.ContainsFunc(w.differences, func(d difference) bool { return d.usesRecord })
 	} else {
-		w.reads = append(w.reads, HashOf(key))
+		w.reads = append(w.reads, hash)
 	}
 	return value, ok
 }
@@ -166,18 +195,19 @@ type inDifference Speculation
 func (t *inDifference) current() *difference { return &t.differences[len(t.differences)-1] }
 
 func (t *inDifference) Get(key []byte) ([]byte, bool) {
-	t.note(key)
-	value, ok, _ := (*Speculation)(t).get(key)
+	hash := HashOf(key)
+	t.note(hash)
+	value, ok, _ := (*Speculation)(t).get(key, hash)
 	return value, ok
 }
 
 // note counts a key as read by the present Difference.
-func (t *inDifference) note(key []byte) {
+func (t *inDifference) note(hash Hash) {
 	from := 0
 	if n := len(t.differences); n > 1 {
 		from = t.differences[n-2].reads
 	}
-	if hash := HashOf(key); !slices.Contains(t.theirReads[from:], hash) {
+	if !slices.Contains(t.theirReads[from:], hash) {
 		t.theirReads = append(t.theirReads, hash)
 	}
 }
@@ -188,18 +218,13 @@ func (t *inDifference) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	(*watched)(t).Scan(lo, hi, visit)
 }
 
-func (t *inDifference) Put(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	t.write(key, value)
-}
+func (t *inDifference) Put(key, value []byte) { t.write(newWrite(key, notNil(value))) }
 
-func (t *inDifference) Delete(key []byte) { t.write(key, nil) }
+func (t *inDifference) Delete(key []byte) { t.write(newWrite(key, nil)) }
 
-func (t *inDifference) write(key, value []byte) {
-	t.note(key)
-	t.theirWrites = append(t.theirWrites, write{mustBeValid(key), value})
+func (t *inDifference) write(w write) {
+	t.note(w.hash)
+	t.theirWrites = append(t.theirWrites, w)
 }
 
 // A Settlement holds a speculation's writes as they are in its turn. It can be used for one after another.
@@ -214,7 +239,7 @@ func (t *Settlement) Settle(s *Speculation, present Reader, record uint64, writt
 	t.Restart(present)
 	t.record = record
 	renumbered := record != s.asOf+1
-	if s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
+	if !written.vouchFor(s) || s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
 		return false
 	}
 	for _, w := range s.draft.writes {
@@ -224,7 +249,7 @@ func (t *Settlement) Settle(s *Speculation, present Reader, record uint64, writt
 	for _, d := range s.differences {
 		reads, earlier := s.theirReads[before.reads:d.reads], s.theirReads[:before.reads]
 		follows := slices.ContainsFunc(reads, func(h Hash) bool { return slices.Contains(earlier, h) })
-		if !follows && !(d.usesRecord && renumbered) && !written.AnySince(s.asOf, reads) {
+		if !d.unrun && !follows && !(d.usesRecord && renumbered) && !written.AnySince(s.asOf, reads) {
 			for _, w := range s.theirWrites[before.writes:d.writes] {
 				t.write(w)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -33,6 +34,7 @@ type applier struct {
 // step applies one batch.
 func (a *applier) step() (more bool, err error) {
 	h := a.history
+	h.rosters.makeAsked(h)
 	h.mu.Lock()
 	through := min(h.committed, h.durable)
 	if n := len(h.overlay); n > gatherLayers+1 {
@@ -75,16 +77,20 @@ func (a *applier) apply(records []*wire.Record) error {
 	batch := a.db.NewBatchWithSize(net.settle() + 256)
 	defer batch.Close()
 	var lastRun runName
+	names := enrolment{rosters: &h.rosters}
 	net.each(func(key, value []byte) {
 		if run := runOf(key); run.size > 0 && run != lastRun {
 			lastRun = run
 			h.rows.apply(run.key(), nil, p)
 		}
-		h.rows.apply(key, value, p)
+		if !kv.IsSeldomRead(key) {
+			h.rows.apply(key, value, p)
+		}
 		if value == nil {
 			_ = batch.Delete(key, nil)
 			a.deleted.Add(1)
 		} else {
+			names.add(key)
 			_ = batch.Set(key, value, nil)
 		}
 	})

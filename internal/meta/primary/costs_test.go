@@ -81,10 +81,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.008, 1, 143}},
-		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.008, 1, 127}},
-		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.008, 1, 145}},
-		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.008, 1, 129}},
+		"own directories, stored": {false, false, saveCosts{10, 6.1, 255, 0.008, 1, 83}},
+		"own directories, inline": {false, true, saveCosts{9, 6.1, 1226, 0.008, 1, 88}},
+		"one directory, stored":   {true, false, saveCosts{10, 5.1, 231, 0.008, 1, 85}},
+		"one directory, inline":   {true, true, saveCosts{9, 5.1, 1202, 0.008, 1, 90}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

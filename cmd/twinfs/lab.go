@@ -55,7 +55,7 @@ which means only its servers. Each command returns once it has taken effect.`,
 			func(ctx context.Context, r *lab.Remote, args []string) error {
 				return r.Install(ctx, args[0], args[1:]...)
 			}),
-		v.disk(), v.cut(), v.link(), v.ps(),
+		v.disk(), v.slow(), v.cut(), v.link(), v.ps(),
 		v.verb("heal", "End every cut", 0, 0, func(ctx context.Context, r *lab.Remote, _ []string) error { return r.Heal(ctx) }),
 	)
 	return cmd
@@ -109,6 +109,15 @@ func (v *labVerbs) cut() *cobra.Command {
 			return r.Cut(ctx, args[0], args[1], oneWay)
 		})
 	cmd.Flags().BoolVar(&oneWay, "one-way", false, "silence only what A sends to B")
+	return cmd
+}
+
+func (v *labVerbs) slow() *cobra.Command {
+	var slowness lab.Slowness
+	cmd := v.verb("slow TARGET...", "Slow servers' disks, processors or paths; with no flag, restore their speed", 1, manyTargets,
+		func(ctx context.Context, r *lab.Remote, args []string) error { return r.Slow(ctx, slowness, args...) })
+	cmd.Example = "  twinfs lab slow northgate-store1 --disk-rate 15MiB\n  twinfs lab slow northgate-meta1 --stolen 0.5\n  twinfs lab slow northgate"
+	slowness.Flags(cmd.Flags())
 	return cmd
 }
 
@@ -184,6 +193,9 @@ func printProcesses(w io.Writer, state *lab.State) {
 		pid := "-"
 		if p.PID != 0 {
 			pid = fmt.Sprint(p.PID)
+		}
+		if p.Slowness != (lab.Slowness{}) {
+			p.State += ", with " + p.Slowness.String()
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.Site, p.State, pid, p.Metrics, cmp.Or(p.Disk, "-"))
 	}

@@ -1,5 +1,5 @@
 // Package faultfs wraps a vfs.FS so that the disk under a node can be made to fail,
-// fill, turn read-only or hang, and be mended, while the node runs and without root.
+// fill, turn read-only, slow down or hang, and be mended, while the node runs and without root.
 //
 // The errors are those that Linux gives, so a node cannot tell them from real ones.
 // Closing a file always works. What a node does through a file's descriptor goes round
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,7 +28,8 @@ func Wrap(base vfs.FS, dir string, s *Switch) vfs.FS { return &disk{FS: base, di
 type disk struct {
 	vfs.FS
 	*Switch
-	dir string
+	dir   string
+	queue queue
 
 	// While the disk has a capacity: the size of its files, as counted for that capacity.
 	mu         sync.Mutex
@@ -198,6 +200,8 @@ type file struct {
 	disk   *disk
 	path   string
 	offset int64 // of Read and Write
+
+	written atomic.Pointer[time.Time] // when a slow disk will have all that was written
 }
 
 // room returns how much of a write fits. As on ext4, what overwrites always does.
@@ -222,6 +226,7 @@ func (f *file) write(p []byte, offset int64, write func([]byte) (int, error)) (i
 	if err := f.disk.admit(writes, "write", f.path); err != nil {
 		return 0, err
 	}
+	f.slowWrite(len(p))
 	fits, full := f.room(offset, int64(len(p)))
 	if full == nil {
 		return write(p)
@@ -259,6 +264,7 @@ func (f *file) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := f.File.Read(p)
+	f.slowRead(n)
 	f.offset += int64(n)
 	return n, err
 }
@@ -267,7 +273,9 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.disk.admit(reads, "read", f.path); err != nil {
 		return 0, err
 	}
-	return f.File.ReadAt(p, offset)
+	n, err := f.File.ReadAt(p, offset)
+	f.slowRead(n)
+	return n, err
 }
 
 func (f *file) Stat() (vfs.FileInfo, error) {
@@ -281,6 +289,7 @@ func (f *file) Sync() error {
 	if err := f.disk.admit(writes, "sync", f.path); err != nil {
 		return err
 	}
+	f.slowSync()
 	return f.File.Sync()
 }
 
@@ -288,6 +297,7 @@ func (f *file) SyncData() error {
 	if err := f.disk.admit(writes, "sync", f.path); err != nil {
 		return err
 	}
+	f.slowSync()
 	return f.File.SyncData()
 }
 

@@ -31,6 +31,8 @@ func (f Fault) String() string {
 type Switch struct {
 	fault    atomic.Int64
 	capacity atomic.Int64 // the size that its files may have in all; zero for no limit
+
+	rate, sync, seek atomic.Int64 // its Speed
 }
 
 // Fault returns the present fault.

@@ -29,6 +29,7 @@ type Cluster interface {
 	BreakDisk(ctx context.Context, fault faultfs.Fault, targets ...string) error
 	FillDisk(ctx context.Context, leave int64, targets ...string) error
 	SwapDisk(ctx context.Context, nodes ...string) error
+	Slow(ctx context.Context, s lab.Slowness, targets ...string) error
 
 	// RotContents damages a byte in about every 300 KB of the contents that a store holds.
 	RotContents(ctx context.Context, store string, random *rand.Rand) error

@@ -364,6 +364,7 @@ func (n *Injector) allow(a Allowance) {
 func (n *Injector) undo(ctx context.Context) error {
 	servers := []string{n.grid.Sites[0], n.grid.Sites[1], witness}
 	return errors.Join(n.cluster.Heal(ctx), n.cluster.SetLink(ctx, n.link), n.cluster.BreakDisk(ctx, faultfs.None, servers...),
+		n.cluster.Slow(ctx, lab.Slowness{}, servers...),
 		n.cluster.Do(ctx, lab.Resume, slices.Concat(servers, n.relays(), names(n.killable))...), n.do(ctx, lab.Start, slices.Concat(servers, n.relays())))
 }
 

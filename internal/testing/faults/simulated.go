@@ -21,8 +21,6 @@ type Simulator interface {
 	Cluster
 	// SetClock puts the time of day of some nodes or clients ahead of the true one.
 	SetClock(ahead time.Duration, targets ...string) error
-	// SlowDisk adds to the time that each sync takes.
-	SlowDisk(delay time.Duration, targets ...string) error
 	// ResetConnections breaks about half of the targets' connections.
 	ResetConnections(targets ...string) error
 	// RestoreBackup is Rollback to any earlier moment of the run.
@@ -85,10 +83,6 @@ func (n *Injector) anyLength(most time.Duration) time.Duration {
 
 func (n *Injector) setClock(ahead time.Duration, targets ...string) {
 	n.simulate(fmt.Sprint("clock ", targets, " +", ahead), func(s Simulator) error { return s.SetClock(ahead, targets...) })
-}
-
-func (n *Injector) slowDisk(delay time.Duration, targets ...string) {
-	n.simulate(fmt.Sprint("disk slow ", targets, " ", delay), func(s Simulator) error { return s.SlowDisk(delay, targets...) })
 }
 
 func (n *Injector) resetConnections(target string) {
@@ -436,6 +430,7 @@ func chaos(n *Injector) {
 		c.worsenLink, c.operate, c.troubleClients, c.stepClock,
 		func() { n.resetConnections(n.pick(n.everyone()...)) },
 		func() { n.slowDisk(n.anyLength(2*time.Second), n.anyServer()) },
+		func() { n.slow(n.anySlowness(), n.anyServer()) },
 	}
 	n.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = append(kinds[:1+n.random.IntN(5)], c.mendSome)
@@ -567,7 +562,6 @@ func (c *chaosRun) end() {
 		c.swapDisk(store)
 	}
 	c.setClock(0, c.everyone()...)
-	c.slowDisk(0, c.everyone()...)
 	c.Step("end the faults", func() error { return c.undo(c.ctx) })
 	c.Await("two-site mode to be asked for", func() error {
 		if r := status.Collect(c.ctx, c.grid, c.router); r.Mode == status.TwoSite && r.OnlySite == "" {

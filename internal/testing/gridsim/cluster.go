@@ -227,6 +227,11 @@ func (c *cluster) FillDisk(_ context.Context, leave int64, targets ...string) er
 	return c.eachServer(targets, func(m *machine) { m.faults.Fill(m.disk, dataDir, leave) })
 }
 
+func (c *cluster) Slow(_ context.Context, s lab.Slowness, targets ...string) error {
+	c.noteFault(s != lab.Slowness{})
+	return c.eachServer(targets, func(m *machine) { m.slow(s) })
+}
+
 // SwapDisk exchanges a server's disk with its spare.
 func (c *cluster) SwapDisk(_ context.Context, nodes ...string) error {
 	return c.harm(nodes, func(m *machine) {

@@ -20,6 +20,7 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
 	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
 	"github.com/twinfs/twinfs/internal/testing/gridsim/simnet"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // dataDir is every server's data folder, each on its own disk.
@@ -41,7 +42,8 @@ type machine struct {
 	disk, spare *simdisk.Disk
 	saved       map[string]*simdisk.Disk
 	faults      faultfs.Switch
-	syncDelay   time.Duration
+	slowness    lab.Slowness
+	endTheft    func()
 }
 
 // A life is one run of a machine's program.
@@ -74,7 +76,7 @@ func (c *cluster) addServer(node config.Node) {
 		if err != nil {
 			return err
 		}
-		m.disk.SyncTime = func() time.Duration { return c.world.SyncTime/2 + rand.N(c.world.SyncTime) + m.syncDelay }
+		m.disk.SyncTime = func() time.Duration { return c.world.SyncTime/2 + rand.N(c.world.SyncTime) }
 		return servers[node.Role](ctx, grid, node.Name, faultfs.Wrap(watchedDisk{m.disk}, dataDir, &m.faults), m.log)
 	}
 }
@@ -161,6 +163,26 @@ func (m *machine) setPaused(paused bool) {
 	if l.paused = paused; paused {
 		l.process.Stop()
 	} else {
+		l.process.Continue()
+	}
+}
+
+func (m *machine) isSlow() bool { return m.slowness != lab.Slowness{} }
+
+func (m *machine) slow(s lab.Slowness) {
+	if m.endTheft != nil {
+		m.endTheft()
+	}
+	m.slowness, m.LastHop, m.endTheft = s, s.Path, lab.Steal(s.Stolen, m.setStolen)
+	m.faults.SetSpeed(s.Disk)
+}
+
+func (m *machine) setStolen(stolen bool) {
+	switch l := m.incarnation; {
+	case l == nil || l.over || l.paused:
+	case stolen:
+		l.process.Stop()
+	default:
 		l.process.Continue()
 	}
 }

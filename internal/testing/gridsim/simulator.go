@@ -54,11 +54,6 @@ func (c *cluster) SetClock(ahead time.Duration, targets ...string) error {
 	return c.each(targets, func(m *machine) { m.setClock(ahead) })
 }
 
-func (c *cluster) SlowDisk(delay time.Duration, targets ...string) error {
-	c.noteFault(delay > 0)
-	return c.eachServer(targets, func(m *machine) { m.syncDelay = delay })
-}
-
 func (c *cluster) ResetConnections(targets ...string) error {
 	c.noteFault(false)
 	return c.each(targets, func(m *machine) { m.BreakConnections(0.5) })
@@ -123,13 +118,13 @@ func (c *cluster) lastOutage(by int64) int64 {
 
 func (c *cluster) onlyStoresAreOut() bool {
 	return c.network.Whole() && c.network.Link == c.world.Link && !slices.ContainsFunc(c.machines, func(m *machine) bool {
-		return m.isServer() && !isStore(m) && (m.state() != "running" || m.faults.Fault() != faultfs.None || m.syncDelay > 0)
+		return m.isServer() && !isStore(m) && (m.state() != "running" || m.faults.Fault() != faultfs.None || m.isSlow())
 	})
 }
 
 // nothingIsSlow reports whether a grid that works at all notices a death within noticeTime.
 func (c *cluster) nothingIsSlow() bool {
-	return c.network.Link == c.world.Link && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.syncDelay > 0 })
+	return c.network.Link == c.world.Link && !slices.ContainsFunc(c.machines, (*machine).isSlow)
 }
 
 func (c *cluster) noteRunning() {

@@ -51,6 +51,7 @@ const (
 	breakDisk Action = "break-disk"
 	fillDisk  Action = "fill-disk"
 	swapDisk  Action = "swap-disk"
+	slow      Action = "slow"
 )
 
 // order is a request on the control socket. The reply is the State afterwards.
@@ -64,6 +65,7 @@ type order struct {
 	Link     link.Conditions
 	Fault    faultfs.Fault
 	Leave    int64
+	Slowness Slowness
 }
 
 // State is a lab's own view of its grid, as opposed to what the nodes believe.
@@ -86,7 +88,8 @@ type ProcessState struct {
 	MountPoint   string `json:"mount_point,omitempty"`
 	WritesBehind bool   `json:"writes_behind,omitempty"`
 	// Disk is what the lab has done to its disk: failed, filled, read-only or hung.
-	Disk string `json:"disk,omitempty"`
+	Disk     string   `json:"disk,omitempty"`
+	Slowness Slowness `json:"slowness,omitzero"`
 }
 
 func (l *lab) state() *State {

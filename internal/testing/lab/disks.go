@@ -45,6 +45,7 @@ func (l *lab) attachDisk(p *process) (err error) {
 		return err
 	}
 	p.disk.Set(faultfs.None)
+	p.disk.SetSpeed(faultfs.Speed{})
 	p.args = append(p.args, "--"+DiskFaultsFlag, path)
 	return nil
 }

@@ -100,6 +100,8 @@ func (l *lab) inflict(o order) (started map[*process]*incarnation, err error) {
 		err = fillDisks(targets, o.Leave)
 	case swapDisk:
 		err = l.swapDisks(targets)
+	case slow:
+		err = l.slow(targets, o.Slowness)
 	case cut:
 		err = l.cut(o.From, o.To, o.OneWay)
 	case heal:

@@ -300,6 +300,7 @@ func (l *lab) stop() (unsafe error) {
 	l.link.Heal()
 	for _, p := range l.servers {
 		p.disk.Set(faultfs.None)
+		l.slowServer(p, Slowness{})
 	}
 	signalAll(slices.Concat(l.servers, l.relays), syscall.SIGCONT)
 	behind := map[*process]*incarnation{}

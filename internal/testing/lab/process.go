@@ -38,12 +38,14 @@ type process struct {
 	web          string // of a gateway or a relay: its address
 	metrics      string // its HTTP address
 	program      string // the build to run, if not the lab's own; guarded by lab.faults
+	endTheft     func() // likewise; see Steal
 	args         []string
 	logPath      string
 	crashed      func(error) // told of an exit that nobody asked for
 
 	mu          sync.Mutex
 	incarnation *incarnation // the latest, or nil
+	slowness    Slowness
 }
 
 // An incarnation is one run of a process.
@@ -94,7 +96,7 @@ func (p *process) state() ProcessState {
 	defer p.mu.Unlock()
 	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics, MountPoint: p.mountPoint, WritesBehind: p.writesBehind}
 	if p.isServer() {
-		s.Disk = p.disk.String()
+		s.Disk, s.Slowness = p.disk.String(), p.slowness
 	}
 	switch {
 	case p.incarnation == nil:

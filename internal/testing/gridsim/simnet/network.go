@@ -78,18 +78,17 @@ func (n *Network) isCut(from, to *Machine) bool {
 
 // arrival returns when bytes that are sent now will have arrived.
 func (n *Network) arrival(from, to *Machine, bytes int) time.Time {
-	now := time.Now()
+	now := n.queue(path{from: from.Name}, from.LastHop, time.Now(), bytes)
+	now = n.queue(path{to: to.Name}, to.LastHop, now, bytes)
+	return n.crossing(from, to, now, bytes).Add((from.LastHop.RTT + to.LastHop.RTT) / 2)
+}
+
+// crossing is arrival for the stretch between the machines' last hops.
+func (n *Network) crossing(from, to *Machine, now time.Time, bytes int) time.Time {
 	if from.Site == to.Site || from.Site == "" || to.Site == "" {
 		return now.Add(localRoundTrip/4 + rand.N(localRoundTrip/2))
 	}
-	if n.Link.Mbit > 0 {
-		between := path{from.Site, to.Site}
-		if n.busyUntil[between].After(now) {
-			now = n.busyUntil[between]
-		}
-		now = now.Add(time.Duration(float64(bytes) * 8e3 / n.Link.Mbit))
-		n.busyUntil[between] = now
-	}
+	now = n.queue(path{from.Site, to.Site}, n.Link, now, bytes)
 	delay := n.Link.RTT/2 + rand.N(localRoundTrip/2)
 	if n.Link.LossPercent > 0 && rand.Float64() > math.Pow(1-n.Link.LossPercent/100, float64(1+bytes/packetBytes)) {
 		// A probe for a lost tail takes two round trips. If that is lost too, the time-out follows.
@@ -100,6 +99,18 @@ func (n *Network) arrival(from, to *Machine, bytes int) time.Time {
 	return now.Add(delay)
 }
 
+// queue returns when bytes that reach a path at some time will have been sent along it.
+func (n *Network) queue(p path, c link.Conditions, at time.Time, bytes int) time.Time {
+	if c.Mbit == 0 {
+		return at
+	}
+	if n.busyUntil[p].After(at) {
+		at = n.busyUntil[p]
+	}
+	n.busyUntil[p] = at.Add(time.Duration(float64(bytes) * 8e3 / c.Mbit))
+	return n.busyUntil[p]
+}
+
 // A Machine runs one process at a time. It is that process's transport.Network.
 type Machine struct {
 	Name string
@@ -107,6 +118,8 @@ type Machine struct {
 	Site string
 	// NoRouteOut drops its dials to other sites, as a firewall would.
 	NoRouteOut bool
+	// LastHop adds its delay and its cap to all that the machine sends and receives.
+	LastHop link.Conditions
 
 	network   *Network
 	off       bool

@@ -40,20 +40,20 @@ func (p parcel) cost() int64 { return int64(cap(p.data)) + parcelOverhead }
 
 // flow is one direction of one connection. One goroutine sends, and one delivers.
 type flow struct {
-	path     *path
-	alarms   *alarms
-	src, dst *nonblock.Conn
-	room     *semaphore.Weighted
-	arrived  wait.Notifier // signals that inFlight has grown
+	path, hop *path
+	alarms    *alarms
+	src, dst  *nonblock.Conn
+	room      *semaphore.Weighted
+	arrived   wait.Notifier // signals that inFlight has grown
 
 	mu       sync.Mutex
 	inFlight []parcel
 }
 
-func newFlow(p *path, a *alarms, src, dst *net.TCPConn) *flow {
+func newFlow(p, hop *path, a *alarms, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
 	transport.SuitDistance(dst)
-	return &flow{path: p, alarms: a, src: nonblock.Wrap(src), dst: nonblock.Wrap(dst), room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
+	return &flow{path: p, hop: hop, alarms: a, src: nonblock.Wrap(src), dst: nonblock.Wrap(dst), room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
 }
 
 // send reads from the source as fast as the path and the congestion window
@@ -62,7 +62,7 @@ func (f *flow) send(ctx context.Context) {
 	tcp := newCongestion()
 	buf := buffers.Get().(*buffer)
 	for {
-		limit := min(f.path.burst(), tcp.burst())
+		limit := min(f.path.burst(), f.hop.burst(), tcp.burst())
 		n, _ := f.src.Read(buf[:limit]) // an error, like EOF, ends the stream
 		p := parcel{data: buf[:n], pooled: buf}
 		if n < copyBelow {
@@ -76,7 +76,8 @@ func (f *flow) send(ctx context.Context) {
 		now := time.Now()
 		leaves, conditions := f.path.enqueue(now, n)
 		holdUp, resume := tcp.send(now, n, n < limit, conditions)
-		p.due = leaves.Add(conditions.RTT/2 + holdUp)
+		leaves, hop := f.hop.enqueue(leaves, n)
+		p.due = leaves.Add((conditions.RTT+hop.RTT)/2 + holdUp)
 		f.push(p)
 		if n == 0 {
 			buffers.Put(buf)

@@ -68,11 +68,16 @@ type PathState struct {
 }
 
 // Link is the network among some sites.
-type Link struct{ paths []*path }
+type Link struct {
+	paths []*path
+
+	mu   sync.Mutex
+	hops map[string]*lastHop // by address
+}
 
 // New returns a link with a path from each site to each other one.
 func New(sites []string, c Conditions) *Link {
-	l := &Link{}
+	l := &Link{hops: map[string]*lastHop{}}
 	for _, from := range sites {
 		for _, to := range sites {
 			if from != to {
@@ -181,7 +186,8 @@ func (l *Link) relay(ctx context.Context, alarms *alarms, near *net.TCPConn) {
 	context.AfterFunc(ctx, func() { far.Close() })
 
 	var senders, deliverers sync.WaitGroup
-	for _, f := range []*flow{newFlow(out, alarms, near, far), newFlow(back, alarms, far, near)} {
+	hop := l.lastHop(crossing.Address)
+	for _, f := range []*flow{newFlow(out, &hop.in, alarms, near, far), newFlow(back, &hop.out, alarms, far, near)} {
 		senders.Go(func() { f.send(ctx) })
 		deliverers.Go(func() { f.deliver(ctx) })
 	}

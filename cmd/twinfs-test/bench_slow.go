@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+)
+
+func benchSlowCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "slow",
+		Short: "Run a job on a grid from `twinfs up`, and again with some nodes slowed",
+		Long: `Run a job on a grid from ` + "`twinfs up`" + `, and again with some nodes slowed.
+
+Files fall due at a fixed rate, and each is timed from then. The nodes are slowed as
+the second job starts, and stay so until every byte of it has been read back.`,
+		Example: `  twinfs-test bench slow --nodes northgate-store1 --disk-rate 15MiB --rate 960
+  twinfs-test bench slow --nodes southmere-meta1 --stolen 0.3 --size 4KiB --rate 20`,
+	}
+	s := bench.SlowNode{Options: bench.Options{Size: 256 << 10}}
+	var slowness lab.Slowness
+	flags := cmd.Flags()
+	slowness.Flags(flags)
+	nodes := flags.StringSlice("nodes", nil, "the `servers` to slow")
+	flags.Float64Var(&s.Rate, "rate", 100, "files that fall due a second")
+	flags.DurationVar(&s.Limit, "limit", 20*time.Second, "for how long they do")
+	flags.IntVar(&s.Workers, "workers", 128, "writers")
+	flags.BoolVar(&s.Census, "census", false, "draw sizes up to --size from a real file system's census")
+	_ = cmd.MarkFlagRequired("nodes") // it fails only if there is no such flag
+	return a.courseCommand(cmd, &s.Options, func(ctx context.Context, g *gauged) (*bench.Course, error) {
+		if g.grid == nil {
+			return nil, g.missing
+		}
+		slowTo := func(to lab.Slowness) func(context.Context) error {
+			return func(ctx context.Context) error { return lab.Control(g.grid.Dir).Slow(ctx, to, *nodes...) }
+		}
+		s.Gauge, s.Slow, s.Mend = g.read, slowTo(slowness), slowTo(lab.Slowness{})
+		if err := slowness.Validate(); err != nil {
+			return nil, err
+		}
+		if err := s.Mend(ctx); err != nil { // which also checks the names
+			return nil, err
+		}
+		return s.Run(ctx)
+	})
+}

@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+)
+
+// SlowNode runs one job on a healthy grid, and another like it while some nodes are slow.
+// A job is the files that fall due within Limit, and ends when the last is saved.
+type SlowNode struct {
+	Options
+	// Slow is called as the second job starts, and Mend once its files have been read back.
+	Slow, Mend func(context.Context) error
+	Gauge      Gauge
+}
+
+// Run leaves the nodes at full speed, even if it fails.
+func (s SlowNode) Run(ctx context.Context) (*Course, error) {
+	if s.Rate <= 0 {
+		return nil, errors.New("the job needs a rate above zero")
+	}
+	c := &Course{Title: "slow nodes", Seed: s.Seed}
+	var loads [3]*load
+	for party := range uint64(len(loads)) {
+		var err error
+		if loads[party], err = newLoad(s.Options, party, 0); err != nil {
+			return nil, err
+		}
+	}
+	warm, healthy, slow := loads[0], loads[1], loads[2]
+	if err := cmp.Or(warm.job(ctx, time.Now(), warmFor), c.verify(ctx, warm)); err != nil {
+		return nil, err
+	}
+	if err := s.measure(ctx, c, "healthy", healthy); err != nil {
+		return nil, err
+	}
+	err := s.Slow(ctx)
+	if err == nil {
+		err = s.measure(ctx, c, "slow", slow)
+	}
+	return c, cmp.Or(err, s.Mend(context.WithoutCancel(ctx)))
+}
+
+// job saves the files that fall due in a span of time, however long that takes.
+func (l *load) job(ctx context.Context, start time.Time, span time.Duration) error {
+	_, _, err := each(ctx, l.workers, int(math.Ceil(l.Rate*span.Seconds())), noLimit, func(w *worker, n int) error {
+		due := dueAt(start, n, l.Rate)
+		if err := sleep(ctx, time.Until(due)); err != nil {
+			return err
+		}
+		return l.saveOne(w, n, due)
+	})
+	return err
+}
+
+// dueBetween sums up the saves that fell due in a span of time.
+func (l *load) dueBetween(from, to time.Time) Latency {
+	var took []time.Duration
+	for _, s := range l.saves {
+		if !s.from.Before(from) && s.from.Before(to) {
+			took = append(took, s.to.Sub(s.from))
+		}
+	}
+	return latencyOf(took)
+}
+
+func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) error {
+	before, start := s.Gauge(ctx), time.Now()
+	if err := l.job(ctx, start, s.Limit); err != nil {
+		return err
+	}
+	end := time.Now()
+	all := l.dueBetween(start, end)
+	c.figure(name+": job, s", end.Sub(start).Seconds())
+	c.figure(name+": p50, ms", all.P50)
+	c.figure(name+": p99, ms", all.P99)
+	c.figure(name+": slowest, ms", all.Max)
+	bySecond, worst := Series{Name: name + ": p99, ms"}, 0.0
+	for at := time.Duration(0); at < s.Limit; at += time.Second {
+		p99 := l.dueBetween(start.Add(at), start.Add(at+time.Second)).P99
+		bySecond.Points, worst = append(bySecond.Points, [2]float64{at.Seconds(), p99}), max(worst, p99)
+	}
+	c.Series = append(c.Series, bySecond)
+	c.figure(name+": p99 of the first second, ms", bySecond.Points[0][1])
+	c.figure(name+": p99 of the worst second, ms", worst)
+	c.figure(name+": failovers", float64(max(s.Gauge(ctx).Epoch, before.Epoch)-before.Epoch))
+	began := time.Now()
+	err := c.verify(ctx, l)
+	c.figure(name+": reading back, s", time.Since(began).Seconds())
+	return err
+}

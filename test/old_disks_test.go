@@ -97,7 +97,7 @@ func TestTheLastReleaseReadsAllThatIsWrittenBeforeAnUpgradeIsFinished(t *testing
 // isMarked fails unless a node's disk says that the old protocol is retired.
 func isMarked(g *gridtest.Grid, node string) error {
 	stamp, err := os.ReadFile(filepath.Join(g.Disk(node), config.StampFile))
-	if err == nil && !bytes.HasPrefix(stamp, []byte("twinfs disk 5\n")) {
+	if err == nil && !bytes.HasPrefix(stamp, []byte("twinfs disk 6\n")) {
 		err = fmt.Errorf("its stamp is %q", stamp)
 	}
 	return err

@@ -61,12 +61,12 @@ func (u *upgrade) finishUnderLoad() {
 	progress, stop := startLoad(u.t, u.Grid)
 	defer stop()
 	progress("before the upgrade is finished")
-	wantPhrases(u.t, u.Run("finish-upgrade", "--force"), "Protocol 6 is retired") // the lab's own console is still the release's
+	wantPhrases(u.t, u.Run("finish-upgrade", "--force"), "Protocol 7 is retired") // the lab's own console is still the release's
 	progress("after the upgrade is finished")
 }
 
 func waitUntilRetired(g *gridtest.Grid) {
-	g.WaitFor("protocol 6 to be retired", func(r *status.Report) bool {
+	g.WaitFor("protocol 7 to be retired", func(r *status.Report) bool {
 		return r.Mode != status.ReadOnly && r.OldestProtocol == wire.NewestProtocol
 	})
 }
@@ -108,7 +108,7 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	u.Program = u.release
 	filled := fillWithEverything(t, u.Grid)
 	u.Program = ""
-	wantRefusal(t, u.Grid, "still speaks protocol 6", "finish-upgrade", "--force")
+	wantRefusal(t, u.Grid, "still speaks protocol 7", "finish-upgrade", "--force")
 
 	u.upgradeServersUnderLoad()
 	readAroundHiddenBytes(t, u.Mount(gridtest.North), u.Mount(gridtest.South))

@@ -256,8 +256,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if !c.Peer.Role.Server() {
 			f.readers.turnstile.pass(f.isSaving(c))
 		}
-		// A server of the last release would not say what its clock reads.
-		if asks := len(batch.Requests) > 0 || batch.Lease != nil; asks && !c.Peer.Role.Server() && f.retirement.latch.Retired() {
+		if asks := len(batch.Requests) > 0 || batch.Lease != nil; asks && !c.Peer.Role.Server() {
 			if err := f.pauses.admit(c.Ctx, &lead, time.Duration(batch.Clock)); err != nil {
 				return err
 			}

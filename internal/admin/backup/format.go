@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -14,11 +15,11 @@ import (
 // a whole snapshot. A frame is a message's length and CRC-32C, then the message.
 const (
 	// The formats differ only in that older releases, which would misread some of the keys, refuse the later ones.
-	magic       = "twinfs backup 3\n"
-	secondMagic = "twinfs backup 2\n"
-	firstMagic  = "twinfs backup 1\n"
-	frameHead   = 8
+	magic     = "twinfs backup 4\n"
+	frameHead = 8
 )
+
+var earlierMagics = []string{"twinfs backup 1\n", "twinfs backup 2\n", "twinfs backup 3\n"}
 
 var errDamaged = wire.Errorf(wire.Damaged, "the backup is damaged or cut short; use another")
 
@@ -51,8 +52,8 @@ func newReader(in io.Reader) (*reader, error) {
 	if err := r.fill(line); err != nil && err != errDamaged {
 		return nil, err
 	}
-	if string(line) != magic && string(line) != secondMagic && string(line) != firstMagic {
-		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1, 2 or 3")
+	if string(line) != magic && !slices.Contains(earlierMagics, string(line)) {
+		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1 to 4")
 	}
 	return r, r.frame(&r.label)
 }

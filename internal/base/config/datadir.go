@@ -24,11 +24,11 @@ const (
 	// ProbeFile is what a node writes and reads back, to see that its disk works.
 	ProbeFile = "probe"
 
-	// The formats differ only in which releases refuse them. See package gate. A disk of the first
-	// is given the second when it is claimed, before anything is written that its release would misread.
+	// The formats differ only in which releases refuse them. See package gate. A disk of an earlier format
+	// is given diskVersion when it is claimed, before anything is written that its release would misread.
 	firstDiskVersion   = 3
-	diskVersion        = 4
-	retiredDiskVersion = 5
+	diskVersion        = 5
+	retiredDiskVersion = 6
 
 	// A process that was just killed holds its locks until the kernel has torn
 	// it down, and its replacement should not fail for that.
@@ -223,7 +223,7 @@ func (s stamp) check(text string) (stamp, error) {
 type stamp struct {
 	grid, node string
 	retired    bool // the old protocol is
-	first      bool // it has firstDiskVersion
+	earlier    int  // its format, if that is before diskVersion
 }
 
 const stampFormat = "twinfs disk %d\ngrid %s\nnode %s\n"
@@ -232,8 +232,8 @@ func (s stamp) encode() string {
 	version := diskVersion
 	if s.retired {
 		version = retiredDiskVersion
-	} else if s.first {
-		version = firstDiskVersion
+	} else if s.earlier != 0 {
+		version = s.earlier
 	}
 	return withChecksum(fmt.Sprintf(stampFormat, version, s.grid, s.node))
 }
@@ -250,7 +250,9 @@ func decodeStamp(text string) (stamp, error) {
 	}
 	var version int
 	n, err := fmt.Sscanf(text, stampFormat, &version, &s.grid, &s.node)
-	s.first, s.retired = version == firstDiskVersion, version == retiredDiskVersion
+	if s.retired = version == retiredDiskVersion; version < diskVersion {
+		s.earlier = version
+	}
 	if n > 0 && (version < firstDiskVersion || version > retiredDiskVersion) {
 		return s, fmt.Errorf("it has disk format %d, and this twinfs reads formats %d to %d; run the version that wrote it",
 			version, firstDiskVersion, retiredDiskVersion)

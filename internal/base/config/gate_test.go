@@ -36,7 +36,7 @@ func TestADiskRemembersARetirementWhileEitherStampDoes(t *testing.T) {
 		}
 		restarted := new(gate.Latch)
 		claimWith(t, restarted, dir)
-		if text, _ := os.ReadFile(path); !restarted.Retired() || !strings.HasPrefix(string(text), "twinfs disk 5\n") {
+		if text, _ := os.ReadFile(path); !restarted.Retired() || !strings.HasPrefix(string(text), "twinfs disk 6\n") {
 			t.Errorf("after a restart the latch is %v, and %s has %q", restarted.Retired(), name, text)
 		}
 	}
@@ -65,14 +65,16 @@ func TestNothingIsRetiredUnlessTheDiskIsMarked(t *testing.T) {
 	}
 }
 
-func TestADiskOfTheFirstFormatIsClosedToItsReleaseOnceItIsClaimed(t *testing.T) {
-	dir, latch := t.TempDir(), new(gate.Latch)
-	path := filepath.Join(dir, StampFile)
-	if err := os.WriteFile(path, []byte(withChecksum("twinfs disk 3\ngrid grid\nnode node\n")), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	claimWith(t, latch, dir)
-	if text, _ := os.ReadFile(path); latch.Retired() || !strings.HasPrefix(string(text), "twinfs disk 4\n") {
-		t.Errorf("the latch is %v, and the stamp %q", latch.Retired(), text)
+func TestADiskOfAnEarlierFormatIsClosedToItsReleaseOnceItIsClaimed(t *testing.T) {
+	for _, format := range []string{"3", "4", "5"} {
+		dir, latch := t.TempDir(), new(gate.Latch)
+		path := filepath.Join(dir, StampFile)
+		if err := os.WriteFile(path, []byte(withChecksum("twinfs disk "+format+"\ngrid grid\nnode node\n")), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		claimWith(t, latch, dir)
+		if text, _ := os.ReadFile(path); latch.Retired() || !strings.HasPrefix(string(text), "twinfs disk 5\n") {
+			t.Errorf("from format %s, the latch is %v, and the stamp %q", format, latch.Retired(), text)
+		}
 	}
 }

@@ -177,7 +177,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 	}
 	given := &wire.Delegation{
 		Principal:    &wire.Principal{Uid: c.who.UID, Gid: c.who.GID, Groups: c.who.Groups, GroupsLeftOut: c.who.GroupsLeftOut},
-		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, PastProtocol5: true, Retired: gate.Retired(c.r),
+		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, PastProtocol5: true, Retired: gate.Past6(c.r),
 	}
 	c.reply.Delegation, c.delegation = given, op.Id
 	if c.rests == nil || !c.env.leases.inUse || c.who.Anonymous || begins && count >= maxDelegations {

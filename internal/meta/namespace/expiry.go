@@ -9,7 +9,7 @@ import (
 
 // NoteTime is for a primary's first record, and is then due now and again. It takes a reading of the steady clock.
 func NoteTime(tx kv.Txn, clock uint64, now int64) {
-	if gate.Retired(tx) {
+	if gate.Past6(tx) {
 		ages.Turn(tx, clock, now)
 	}
 	snapshots.BeginPause(tx, now)

@@ -39,7 +39,7 @@ func (n *inode) countExposure(r kv.Reader) {
 	if n.isDir() {
 		lets = mayExec
 	}
-	if (was.moved || !n.givesNoMore(&inode{mode: was.mode, uid: was.uid, gid: was.gid, access: was.access}, lets)) && gate.Retired(r) {
+	if (was.moved || !n.givesNoMore(&inode{mode: was.mode, uid: was.uid, gid: was.gid, access: was.access}, lets)) && gate.Past6(r) {
 		n.exposures++
 	}
 }
@@ -49,7 +49,7 @@ var countedKey = kv.ExposuresTable.Key()
 
 func noteCounted(tx kv.Txn, snapshot uint64) error {
 	first, err := loadNumber(tx, countedKey)
-	if first == 0 && err == nil && gate.Retired(tx) {
+	if first == 0 && err == nil && gate.Past6(tx) {
 		storeNumber(tx, countedKey, snapshot)
 	}
 	return err

@@ -50,7 +50,7 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 		}
 	}
 	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir)}
-	c.reply.History.BoundsDiscards = gate.Retired(c.r)
+	c.reply.History.BoundsDiscards = gate.Past6(c.r)
 	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0), c.arrivalOf(dir, 0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.

@@ -25,7 +25,7 @@ func (c *call) remove(op *wire.Remove) error {
 		return err
 	}
 	c.tx.Lenient = true
-	p.file.committed = op.Commits == p.file.ino && gate.Retired(c.r)
+	p.file.committed = op.Commits == p.file.ino && gate.Past6(c.r)
 	return c.unlink(p, op.Recoverable)
 }
 

@@ -52,7 +52,7 @@ type shadowInode struct {
 func NewShadow(given *wire.Delegation) *Shadow {
 	s := &Shadow{ownSignature: given.OwnSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
 	if given.Retired {
-		key, value := gate.Entry()
+		key, value := gate.EntryPast6()
 		s.set(string(key), value)
 	}
 	return s

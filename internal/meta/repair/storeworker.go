@@ -236,7 +236,7 @@ func (k *storeWorker) keepBookmark(ctx context.Context) (err error) {
 	case a.after != a.bookmark && !a.hurry && (a.pages >= pagesPerBookmark || a.after == 0):
 		after := a.after
 		err = k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-			if gate.Retired(tx) {
+			if gate.Past6(tx) {
 				tx.Put(key, codec.NewWriter(10).Uint(after))
 			}
 			return nil

@@ -183,11 +183,11 @@ func pingOnce(ctx context.Context, d *transport.Dialer, to config.Node) error {
 	return transport.Ping(ctx, channel)
 }
 
-// ThroughServers returns the ways through the metadata servers at some sites, in their order. The last release forwards to no store.
+// ThroughServers returns the ways through the metadata servers at some sites, in their order.
 func ThroughServers(d *transport.Dialer, sites ...string) (ways []Way) {
 	for _, site := range slices.Compact(sites) {
 		for _, server := range d.Grid.Metas() {
-			if server.Site == site && server.Name != d.Cred.Identity().Name && d.Retired() {
+			if server.Site == site && server.Name != d.Cred.Identity().Name {
 				ways = append(ways, Way{server.Name, func(ctx context.Context, to config.Node) (net.Conn, error) { return connectAlone(ctx, d, server, to) }})
 			}
 		}

@@ -37,7 +37,7 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	ctx := s.Context()
 	peer := transport.Peer(ctx)
 	refusal := wire.Errorf(wire.Unauthorized, "such connections are forwarded only for clients, and not for %s", peer.Holder())
-	if peer.Role.OnlyRedeems() || peer.Role.Server() && (r.Dialer.Cred.Identity().Role != auth.RoleMeta || !r.Dialer.Retired()) {
+	if peer.Role.OnlyRedeems() || peer.Role.Server() && r.Dialer.Cred.Identity().Role != auth.RoleMeta {
 		return refusal
 	}
 	first, err := s.Recv()

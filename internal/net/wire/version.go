@@ -10,8 +10,8 @@ import "time"
 // can replace its predecessor node by node. Whatever the predecessor would misread waits behind
 // package gate, until the operator has retired OldestProtocol.
 const (
-	OldestProtocol = 6
-	NewestProtocol = 7
+	OldestProtocol = 7
+	NewestProtocol = 8
 )
 
 // GatewayBeat is how often a gateway tells the metadata servers that it is running.

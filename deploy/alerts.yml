@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
           runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+      - alert: TwinfsStoreSlow
+        expr: max by (store) (avg_over_time(twinfs_store_slow[15m])) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.store }} is far slower than the other stores at its site."
+          runbook: docs/runbook.md#a-store-is-slow
       - alert: TwinfsDamagedCopies
         expr: increase(twinfs_store_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}

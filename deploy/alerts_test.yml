@@ -111,3 +111,18 @@ tests:
             exp_annotations:
               summary: "Snapshots are cut back in 2 of the projects, whose allowance is spent."
               runbook: docs/runbook.md#a-projects-snapshots-are-cut-back
+
+  - name: a store that stays slow is named, and one that was slow for a minute is not
+    interval: 1m
+    input_series:
+      - {series: 'twinfs_store_slow{instance="a", store="s1"}', values: "0+0x15 1+0x20"}
+      - {series: 'twinfs_store_slow{instance="a", store="s2"}', values: "0+0x25 1 0+0x9"}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TwinfsStoreSlow}
+      - eval_time: 32m
+        alertname: TwinfsStoreSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, store: s1}
+            exp_annotations:
+              summary: s1 is far slower than the other stores at its site.
+              runbook: docs/runbook.md#a-store-is-slow

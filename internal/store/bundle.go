@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk"
@@ -20,12 +21,12 @@ type bundle struct {
 
 // A bundleKey is what the puts of a bundle have in common.
 type bundleKey struct {
-	user, forward uint32
-	forwards      bool
+	user, forward        uint32
+	forwards, anyForward bool
 }
 
 func (c *calls) bundleKeyOf(h *wire.UploadHeader) bundleKey {
-	return bundleKey{userOf(c.peer, h), h.GetForward(), h.Forward != nil}
+	return bundleKey{userOf(c.peer, h), h.GetForward(), h.Forward != nil, h.GetAnyForward()}
 }
 
 // putBundle keeps the sound puts of a bundle, and forwards them meanwhile if it is asked to.
@@ -42,16 +43,22 @@ func (c *calls) putBundle(ctx context.Context, requests []*wire.StoreRequest) (r
 		return replies
 	}
 	var local sync.WaitGroup
-	defer local.Wait()
+	var keptAt time.Time
 	local.Go(func() {
 		for i, kept := range c.keepPuts(ctx, puts) {
 			admitted[i].Receipt, admitted[i].Failure = kept.Receipt, kept.Failure
 		}
+		keptAt = time.Now()
 	})
 	if puts[0].Header.Forward != nil {
 		for i, forwarded := range c.others.ForwardPuts(ctx, puts) {
 			admitted[i].Forwarded = forwarded
 		}
+	}
+	local.Wait()
+	heldUp := int64(time.Since(keptAt))
+	for _, reply := range admitted {
+		reply.HeldUp = heldUp
 	}
 	return replies
 }
@@ -68,7 +75,7 @@ func (c *calls) admitPut(ctx context.Context, put *wire.PutBlob) error {
 		return errChecksum
 	}
 	header.User = userOf(c.peer, header)
-	return nil
+	return decline(header, &c.gauges.puts)
 }
 
 // keepPuts makes a copy here of each put.
@@ -80,7 +87,9 @@ func (s *server) keepPuts(ctx context.Context, puts []*wire.PutBlob) []*wire.Pla
 		digests[i] = sha256.Sum256(blobs[i].Data)
 		s.attempts.begin(blobs[i].Blob)
 	}
+	start := s.gauges.puts.Begin()
 	copies, refusal := s.disk.PutAll(blobs)
+	s.gauges.puts.End(start)
 	for i, b := range blobs {
 		c, err := disk.Copy{}, refusal
 		switch {

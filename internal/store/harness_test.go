@@ -75,6 +75,7 @@ type node struct {
 	readsHang    atomic.Bool // on its disk
 	received     atomic.Int64
 	packSyncs    atomic.Int64
+	syncTakes    atomic.Int64 // nanoseconds, for a pack
 
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 
@@ -220,6 +221,7 @@ func (n *node) meddle(op errorfs.Op) error {
 	}
 	if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".pack") {
 		n.packSyncs.Add(1)
+		time.Sleep(time.Duration(n.syncTakes.Load()))
 	}
 	creates, overwrites := op.Kind == errorfs.OpCreate, op.Kind == errorfs.OpFileWriteAt
 	if strings.Contains(op.Path, milestoneFile) && ((creates || overwrites) && n.noRoomForMilestones.Load() || creates && n.noRoomForNewMilestones.Load()) {

@@ -13,6 +13,9 @@ import (
 )
 
 var (
+	declines = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_store_declines_total", Help: "Uploads that were sent elsewhere, as the disk had too much queued.",
+	})
 	requests = monitor.New.NewCounterVec(prometheus.CounterOpts{
 		Name: "twinfs_store_requests_total", Help: "Reads that this store has answered, and copies that it has been given.",
 	}, []string{"kind", "outcome"})

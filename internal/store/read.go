@@ -52,7 +52,9 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 	}
 	for offset, end := int64(req.Offset), int64(req.Offset+req.Length); offset < end; {
 		data := buffer[:min(int64(len(buffer)), end-offset)]
-		if err := r.Fill(data, offset); err != nil {
+		start := s.gauges.reads.Begin()
+		err := r.Fill(data, offset)
+		if s.gauges.reads.End(start); err != nil {
 			return err
 		}
 		if err := s.sendPaced(ctx, peer, req, data, send); err != nil {

@@ -130,6 +130,7 @@ type server struct {
 	arrivingBytes  *limits.Pool // likewise, of whole uploads
 	capacity       atomic.Int64 // as last measured
 	uploadCount    uploadCount
+	gauges         gauges
 	unhashed       chan struct{} // see digester
 	attempts       attempts
 	revocations    *revocations

@@ -93,7 +93,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
-		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: milestone,
+		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: milestone, Times: s.times(),
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/lag"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -86,6 +87,9 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	if err := s.disk.Accepting(0); err != nil {
 		return nil, err
 	}
+	if err := decline(h, &s.gauges.streams); err != nil {
+		return nil, err
+	}
 	h.User = userOf(peer, h)
 	pools, who := s.limits.of(peer), personOf(h)
 	switch {
@@ -112,14 +116,18 @@ func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.Get
 type digestWriter struct {
 	*disk.Writer
 	digest *digester
+	gauge  *lag.Gauge
 }
 
 func (s *server) create(blob disk.Blob) digestWriter {
-	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed)}
+	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed), &s.gauges.streams}
 }
 
 func (w digestWriter) Write(p []byte) (n int, err error) {
-	w.digest.add(p, func() { n, err = w.Writer.Write(p) })
+	w.digest.add(p, func() {
+		defer w.gauge.End(w.gauge.Begin())
+		n, err = w.Writer.Write(p)
+	})
 	return n, err
 }
 
@@ -129,7 +137,9 @@ func (w digestWriter) Close() {
 }
 
 func (s *server) commit(w digestWriter) (*wire.Receipt, error) {
+	start := w.gauge.Begin()
 	c, err := w.Commit()
+	w.gauge.End(start)
 	return s.receiptWith(w.digest.sum(), c, err)
 }
 
@@ -137,6 +147,7 @@ func (s *server) commit(w digestWriter) (*wire.Receipt, error) {
 // client can have the copy fetched from here afterwards.
 type relay struct {
 	stream *storeclient.Stream
+	to     *uint32
 	clock  stages.Clock
 	err    error
 }
@@ -148,21 +159,24 @@ func (r *relay) send(part *wire.UploadPart) {
 }
 
 func (r *relay) outcome() *wire.Placed {
+	var p *wire.Placed
 	switch {
 	case r.err != nil:
-		return placed(nil, r.err)
+		p = placed(nil, r.err)
 	case r.stream != nil:
-		p := placed(r.stream.Receipt())
+		p = placed(r.stream.Receipt())
 		p.PermitWait = int64(r.clock.Get(stages.Permit))
-		return p
+	default:
+		return nil
 	}
-	return nil
+	p.Store = r.to
+	return p
 }
 
 func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
 	var onward relay
 	if h.Forward != nil {
-		onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h)
+		onward.stream, onward.to, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h)
 		if onward.err == nil {
 			defer onward.stream.Close()
 		}

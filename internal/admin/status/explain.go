@@ -169,7 +169,7 @@ func explainServers(r *Report, site string) {
 	}
 	for _, n := range r.Nodes {
 		switch {
-		case n.Site != site || !n.Slow:
+		case n.Role != "meta" || n.Site != site || !n.Slow:
 			continue
 		case n.InSync:
 			r.why("%s is far slower than the other metadata servers, and saves wait for it.", n.Name)
@@ -180,11 +180,24 @@ func explainServers(r *Report, site string) {
 	}
 }
 
+func explainSlowStores(r *Report, site string) {
+	var slow []string
+	for _, n := range r.Nodes {
+		if n.Role == "store" && n.Site == site && n.State == Up && n.Slow {
+			slow = append(slow, n.Name)
+		}
+	}
+	if len(slow) > 0 {
+		r.todo("Check the disk, processors and network of %s: far slower than the other stores at %s. Clients go round a slow store until it keeps up.", someStores(slow), site)
+	}
+}
+
 func explainStores(r *Report, site string) {
 	if down := r.soundNames("store", site, Down, Gone); len(down) > 0 {
 		r.why("%s down.", are(down))
 		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
 	}
+	explainSlowStores(r, site)
 	var full, cramped []string
 	for _, n := range r.Nodes {
 		switch {

@@ -123,7 +123,7 @@ type Node struct {
 	// For a metadata server.
 	InSync  bool    `json:"in_sync,omitempty"`
 	Silent  bool    `json:"silent,omitempty"` // a metadata server that did not answer, so its state is what others last heard
-	Slow    bool    `json:"slow,omitempty"`   // far slower than the others, whether or not it could be left out
+	Slow    bool    `json:"slow,omitempty"`   // far slower than the others, whether or not it could be left out; also for a store
 	Journal uint64  `json:"journal_seq,omitempty"`
 	LagMs   float64 `json:"lag_ms,omitempty"`
 
@@ -304,6 +304,7 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 		add(Node{
 			Name: store.Name, Site: s.grid.Sites[store.Site%2], Role: "store", State: states[store.State],
 			Capacity: store.Capacity, Free: store.Free, Full: store.Full,
+			Slow: store.GetState() == wire.StoreInfo_UP && (store.GetSlowWrites() || store.GetSlowReads()),
 		})
 	}
 	for _, n := range s.grid.Nodes {

@@ -118,6 +118,8 @@ func (r *Report) writeNode(w io.Writer, n Node) {
 		detail = "not in sync; its journal ends at " + human.Number(n.Journal)
 	case n.Full:
 		detail = "full"
+	case n.Role == "store" && n.Slow:
+		detail = "slow; " + space(n.Free, n.Capacity)
 	case n.Role == "store":
 		detail = space(n.Free, n.Capacity)
 	}

@@ -8,6 +8,7 @@
 //     answering pings, so a slow link or a long queue never looks like a fault.
 //     A read that waits for a stalled disk also asks for another copy.
 //   - A store that was given up, but shows that it is only slow, is waited for (slow.go).
+//   - An upload goes round a slow store if there is another, and a declined one has made no copy (soonest.go).
 //   - A limit makes an upload wait. It never makes one fail.
 //   - Small requests have a connection to themselves, apart from bulk data.
 //
@@ -96,6 +97,7 @@ type Client struct {
 	window     atomic.Int64 // where this client's share of a large site's stores starts
 	runs       [2]run       // at each site
 	lastUpload atomic.Int64 // its bytes
+	experience experience
 
 	growing, whole *limits.Pool
 

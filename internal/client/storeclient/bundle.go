@@ -51,31 +51,51 @@ func mayGather(req *wire.StoreRequest) bool {
 	return req.Put != nil && req.Put.Header.Forward != nil && len(req.Put.Chunk.Data) <= maxBundled
 }
 
-// ForwardPuts is for a store: it makes the second hop of some small uploads, which all name the same store.
+// ForwardPuts is for a store: it makes the second hop of some small uploads, which all name the same store, and
+// agree on whether another will do.
 func (c *Client) ForwardPuts(ctx context.Context, puts []*wire.PutBlob) []*wire.Placed {
 	var clock stages.Clock
-	replies, err := c.forwardPuts(stages.With(ctx, &clock), puts)
+	results := c.forwardPuts(stages.With(ctx, &clock), puts, maxDeclines)
+	for _, r := range results {
+		r.PermitWait = int64(clock.Get(stages.Permit))
+	}
+	return results
+}
+
+// forwardPuts sends those that are declined to another store, so many times at most.
+func (c *Client) forwardPuts(ctx context.Context, puts []*wire.PutBlob, declines int) []*wire.Placed {
+	var replies []*wire.StoreReply
+	to, err := c.onwardStore(ctx, puts[0].GetHeader(), SmallBlob)
+	if err == nil {
+		replies, err = c.passOn(ctx, to, puts, declines > 0)
+	}
 	results := make([]*wire.Placed, len(puts))
+	var again []*wire.PutBlob
+	var places []int // of those, among the puts
 	for i := range results {
-		results[i] = &wire.Placed{Failure: wire.FailureOf(err), PermitWait: int64(clock.Get(stages.Permit))}
+		results[i] = &wire.Placed{Failure: wire.FailureOf(err), Store: idOf(to)}
 		if i < len(replies) {
-			results[i].Receipt, results[i].Failure = replies[i].Receipt, replies[i].Failure
+			results[i].Receipt, results[i].Failure = replies[i].GetReceipt(), replies[i].GetFailure()
+		}
+		if declines > 0 && isDeclined(results[i].GetFailure()) {
+			again, places = append(again, puts[i]), append(places, i)
+		}
+	}
+	if len(again) > 0 {
+		for i, result := range c.forwardPuts(ctx, again, declines-1) {
+			results[places[i]] = result
 		}
 	}
 	return results
 }
 
-func (c *Client) forwardPuts(ctx context.Context, puts []*wire.PutBlob) ([]*wire.StoreReply, error) {
-	to, err := c.forwardee(ctx, puts[0].Header.GetForward())
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) passOn(ctx context.Context, to *wire.StoreInfo, puts []*wire.PutBlob, mayDecline bool) ([]*wire.StoreReply, error) {
 	requests := make([]*wire.StoreRequest, len(puts))
 	for i, put := range puts {
 		if err := c.pacePut(ctx, to, put); err != nil {
 			return nil, err
 		}
-		requests[i] = &wire.StoreRequest{Put: &wire.PutBlob{Header: forwardedHeader(put.Header), Chunk: put.Chunk}}
+		requests[i] = &wire.StoreRequest{Put: &wire.PutBlob{Header: c.onwardHeader(put.GetHeader(), to, mayDecline, true), Chunk: put.GetChunk()}}
 	}
-	return c.callAll(ctx, to, requests...)
+	return c.timePuts(ctx, to, requests...)
 }

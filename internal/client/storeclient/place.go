@@ -28,13 +28,14 @@ const (
 
 // A placement is the search for a store to take one copy.
 type placement struct {
-	site    int
-	size    int64
-	window  int
-	not     []uint32 // these have the blob already
-	refused []uint32 // and these have said that they are full
-	relayed bool     // another store will pass the copy on, as this client has no path to the site
-	onlyUp  bool     // see uploader.refused
+	site     int
+	size     int64
+	window   int
+	not      []uint32 // these have the blob already
+	refused  []uint32 // and these have said that they are full
+	relayed  bool     // another store will pass the copy on, as this client has no path to the site
+	onlyUp   bool     // see uploader.refused
+	onlyGood bool     // a doubtful store will not do
 }
 
 func (p placement) avoids(s *wire.StoreInfo) bool { return slices.Contains(p.not, s.Id) }
@@ -97,13 +98,14 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 			good = append(good, candidate{s, (float64(s.Free) + 1) / float64((1+h.load)*(1+h.load))})
 		}
 	}
+	good = c.experience.prompt(good)
 	name := c.opts.Dialer.Grid.Sites[want.site]
 	switch {
 	case len(good) > 0 && want.size > 0 && want.size <= maxBundled && !slices.ContainsFunc(stores, want.avoids):
 		return c.runs[want.site].choose(good), nil
 	case len(good) > 0:
 		return chooseOfTwo(good), nil
-	case len(doubtful) > 0:
+	case len(doubtful) > 0 && !want.onlyGood:
 		return doubtful[rand.IntN(len(doubtful))], nil
 	case full > 0 && failing == 0:
 		return nil, wire.Errorf(wire.NoSpace, "the stores at %s are full", name)

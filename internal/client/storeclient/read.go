@@ -183,7 +183,7 @@ type holder struct {
 
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
-	const stalled, far, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
+	const stalled, far, slow, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23, 1 << 24
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -209,6 +209,9 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		if int(store.Site) != c.site {
 			h.cost += far
+		}
+		if !r.Repair && slowToRead(store) {
+			h.cost += slow
 		}
 		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {
 			h.cost += down

@@ -25,10 +25,11 @@ func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.Upl
 		}
 		u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
 	}
-	reply, err := u.client.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: header, Chunk: u.small}})
+	replies, err := u.client.timePuts(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: header, Chunk: u.small}})
 	if err != nil {
 		return nil, err
 	}
+	reply := replies[0]
 	return &wire.UploadReply{Receipt: reply.Receipt, Forwarded: reply.Forwarded}, reply.Failure.Err()
 }
 
@@ -122,6 +123,7 @@ func sourceFailure(ctx context.Context, err error) error {
 // A Stream is one large upload to one store. It must be closed.
 type Stream struct {
 	op    *operation
+	to    *wire.StoreInfo
 	flow  pace.Flow
 	clock *stages.Clock
 	parts wire.Store_UploadClient
@@ -135,7 +137,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
+	s := &Stream{op: op, to: to, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
 	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
@@ -183,13 +185,19 @@ func (s *Stream) receive() (*wire.UploadReply, error) {
 		s.op.peer.firstAllowed.Store(reply.Allow)
 	}
 	s.allowed = max(s.allowed, reply.GetAllow())
-	return reply, s.op.outcome(err)
+	if err = s.op.outcome(err); errors.Is(err, wire.Declined) {
+		s.op.peer.client.experience.noteDecline(s.to.GetId())
+	}
+	return reply, err
 }
 
 func (s *Stream) finish() (*wire.UploadReply, error) {
-	for {
-		if reply, err := s.receive(); err != nil || reply.Receipt != nil {
+	for began := time.Now(); ; {
+		if reply, err := s.receive(); err != nil {
 			return reply, err
+		} else if reply.GetReceipt() != nil {
+			s.op.peer.client.experience.streams[s.to.GetSite()].Note(s.to.GetId(), time.Since(began))
+			return reply, nil
 		}
 	}
 }
@@ -210,17 +218,17 @@ func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
 	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary}
 }
 
-// ForwardStream is for a store: it starts the second hop of a large upload.
-func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (*Stream, error) {
-	to, err := c.forwardee(ctx, header.GetForward())
+// ForwardStream is for a store: it starts the second hop of a large upload, and says to which store.
+func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (s *Stream, store *uint32, err error) {
+	to, err := c.onwardStore(ctx, header, MiddlingBlob)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	s, err := c.openStream(ctx, to, forwardedHeader(header))
+	s, err = c.openStream(ctx, to, c.onwardHeader(header, to, true, false))
 	if err == nil {
 		s.allowed = FirstWindow // waiting to be told would cost a round trip of the link
 	}
-	return s, err
+	return s, idOf(to), err
 }
 
 // ForwardTopUp is for a store: it passes on the request of a client that has no path to the other site.

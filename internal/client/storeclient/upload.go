@@ -103,6 +103,7 @@ type uploader struct {
 	earlier  []uint32        // the stores with a copy that took no part in the last attempt
 	cutOff   wire.Sites      // the client's, as of this attempt
 	ignored  bool            // the last store that was sent the bytes fell silent
+	declines int             // by first stores
 }
 
 // A finalError ends an upload, where others lead to another attempt.
@@ -346,18 +347,25 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 	if second != nil {
 		header.Forward = &second.Id
 	}
-	send := u.stream
-	if u.final && u.size <= SmallBlob {
+	send, small := u.stream, u.final && u.size <= SmallBlob
+	if small {
 		send = u.put
 	}
+	u.offer(header, first, second, small)
 	reply, err := send(ctx, first, header)
 	if source, ok := err.(sourceError); ok {
 		return finalError(source)
+	}
+	if errors.Is(err, wire.Declined) { // so the primary has been told nothing
+		u.declines, u.TellPrimary = u.declines+1, header.GetTellPrimary()
 	}
 	u.ignored = err != nil && u.client.health(first).mute
 	err = u.note(first, reply.GetReceipt(), err)
 	if forwarded := reply.GetForwarded(); forwarded != nil && second != nil {
 		stages.Of(ctx).Add(stages.Permit, time.Duration(forwarded.PermitWait))
+		if second = u.forwardedTo(second, forwarded); isDeclined(forwarded.GetFailure()) {
+			u.client.experience.noteDecline(second.GetId())
+		}
 		if err := u.note(second, forwarded.Receipt, forwarded.Failure.Err()); errors.As(err, new(finalError)) {
 			return err
 		}
@@ -412,7 +420,7 @@ func (u *uploader) note(store *wire.StoreInfo, r *wire.Receipt, err error) error
 	switch wire.KindOf(err) {
 	case wire.Unauthorized, wire.TooLarge:
 		return finalError{err}
-	case wire.Interrupted, wire.OverLimit:
+	case wire.Interrupted, wire.OverLimit, wire.Declined:
 		return err
 	case wire.NoSpace:
 		u.full[store.Site] = append(u.full[store.Site], store.Id)

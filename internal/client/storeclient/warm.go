@@ -47,17 +47,25 @@ func (c *Client) keepWarm() {
 	}
 }
 
+// forwardWindow returns where this store's window of the other site's starts, if this store is listed.
+func (c *Client) forwardWindow(l *listing) (first int, listed bool) {
+	near, name := l.bySite[c.site], c.opts.Dialer.Cred.Identity().Name
+	self := slices.IndexFunc(near, func(s *wire.StoreInfo) bool { return s.GetName() == name })
+	if self < 0 {
+		return 0, false
+	}
+	return l.partners(near[self], 1-c.site), true
+}
+
 func (c *Client) forwardees(l *listing) (window []*wire.StoreInfo) {
-	near, far := l.bySite[c.site], l.bySite[1-c.site]
+	far := l.bySite[1-c.site]
 	if len(far) <= windowStores {
 		return far
 	}
-	name := c.opts.Dialer.Cred.Identity().Name
-	self := slices.IndexFunc(near, func(s *wire.StoreInfo) bool { return s.Name == name })
-	if self < 0 {
+	first, listed := c.forwardWindow(l)
+	if !listed {
 		return nil
 	}
-	first := l.partners(near[self], 1-c.site)
 	for i := range windowStores {
 		window = append(window, far[(first+i)%len(far)])
 	}

@@ -20,6 +20,8 @@ type Store struct {
 	// ReadOnly says that a store which is not up still serves reads. Its copies do not
 	// count, but are read and copied for as long as a blob has use for them.
 	ReadOnly bool
+	// See MarkSlow.
+	SlowWrites, SlowReads bool
 
 	// Incarnation numbers one run of the store on one disk. A copy's serial begins
 	// with the incarnation that made it, so no two disks ever give the same serial.
@@ -100,7 +102,7 @@ func (s *Store) Registered() bool { return s.boot != 0 }
 func (s *Store) Info() *wire.StoreInfo {
 	info := &wire.StoreInfo{
 		Id: s.ID, Name: s.Name, Site: uint32(s.Site), Address: s.Address,
-		Capacity: s.Capacity, Free: s.Free, Full: s.Full,
+		Capacity: s.Capacity, Free: s.Free, Full: s.Full, SlowWrites: s.SlowWrites, SlowReads: s.SlowReads,
 	}
 	switch {
 	case s.GivenUp():
@@ -115,14 +117,14 @@ func (s *Store) Info() *wire.StoreInfo {
 
 func (s *Store) encode() []byte {
 	v := appendUints(newValue(128), uint64(s.ID), uint64(s.Site), uint64(s.State), s.Incarnation, s.Compared,
-		s.boot, s.revision, s.marked, s.Capacity, s.Free, packBits(s.Full, s.Draining, s.ReadOnly))
+		s.boot, s.revision, s.marked, s.Capacity, s.Free, packBits(s.Full, s.Draining, s.ReadOnly, s.SlowWrites, s.SlowReads))
 	return appendString(appendString(v, s.Name), s.Address)
 }
 
 func (d *decoder) store() *Store {
 	s := &Store{ID: uint32(d.upTo(math.MaxUint32)), Site: int(d.upTo(1)), State: State(d.upTo(uint64(Removed)))}
 	d.uints(&s.Incarnation, &s.Compared, &s.boot, &s.revision, &s.marked, &s.Capacity, &s.Free)
-	d.bits(&s.Full, &s.Draining, &s.ReadOnly)
+	d.bits(&s.Full, &s.Draining, &s.ReadOnly, &s.SlowWrites, &s.SlowReads)
 	s.Name, s.Address = string(d.Bytes()), string(d.Bytes())
 	return s
 }

@@ -90,6 +90,9 @@ func (p *Primary) Figures(sheet monitor.Sheet, sites [2]string) {
 	for site, usable := range p.repairer.UsableStores() {
 		sheet.Gauge("twinfs_usable_stores", "Stores that could take a new copy.", float64(usable), "site", sites[site])
 	}
+	for name, slow := range p.repairer.SlowStores() {
+		sheet.Flag("twinfs_store_slow", "1 if the store is far slower than the others at its site.", slow, "store", name)
+	}
 	sheet.Flag("twinfs_stores_suffice", "1 if there are the stores that a save needs.", p.repairer.CanDestage(p.lease.sites()))
 	d, err := p.repairer.Backlog(p.ctx)
 	if err != nil {

@@ -37,6 +37,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/lag"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -93,6 +94,7 @@ type Repairer struct {
 	tasks        sync.WaitGroup
 	clock        clock
 	heartbeats   heartbeats
+	speeds       lag.Judge
 	clusterState atomic.Pointer[clusterState]
 	look         wait.Notifier // asks the watcher for a new cluster state now
 

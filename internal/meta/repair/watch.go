@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -38,6 +39,7 @@ type clusterState struct {
 	ripe            uint64           // what died at or before this place has had its grace
 	reported        uint64           // and up to this place, whoever has it open has said so
 	pinsReported    uint64           // likewise, of the readers that stay at their generation
+	mayMarkSlow     bool             // see catalog.MarkSlow
 	news            uint64           // rises when work that had to be skipped may have become possible
 	// outdated is closed when there is news.
 	outdated     chan struct{}
@@ -200,6 +202,7 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	reply.Milestone = r.primary.Milestone()
 	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
 	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
+	r.speeds.Hear(r.clock.now(), s.ID, site, marksOf(s), req.GetTimes())
 	r.fetched.Add(req.Fetched)
 	if k := r.clusterState.Load().storeWorkers[s.ID]; k != nil {
 		k.audit.findings.Store(req.Findings)
@@ -273,8 +276,9 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	var place uint64
 	var recorded wire.Sites
 	var serviced []uint32
+	var retired bool
 	err := r.primary.View(ctx, func(rd kv.Reader) (err error) {
-		recorded = catalog.Storeless(rd)
+		recorded, retired = catalog.Storeless(rd), gate.Retired(rd)
 		serviced = catalog.Serviced(rd, time.Now().UnixNano())
 		if table, err = catalog.Table(rd); err == nil {
 			place, err = catalog.LastPlace(rd)
@@ -288,7 +292,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	is := &clusterState{
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since, served: was.served, serviced: serviced,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
-		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{},
+		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{}, mayMarkSlow: retired,
 		reported:     reports.observe(now, place, r.primary.Unreported()),
 		pinsReported: pins.observe(now, place, r.primary.UnreportedPins()),
 	}
@@ -359,6 +363,7 @@ func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Stor
 				return catalog.Heard(tx, id, h.incarnation, h.room)
 			}
 		}
+		return r.speedVerdict(s)
 	case s.State == catalog.Up:
 		return catalog.MarkDown
 	case slices.Contains(sc.serviced, s.ID):

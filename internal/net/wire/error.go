@@ -60,6 +60,9 @@ const (
 	Busy           // a live client has been too long in giving back a directory, and nothing was changed
 )
 
+// Declined never leaves a client. A store has done nothing with an upload, which would have waited beyond its patience.
+const Declined Kind = 60
+
 var kinds = [...]struct {
 	text  string
 	errno syscall.Errno
@@ -107,10 +110,13 @@ var kinds = [...]struct {
 	Busy:           {"another client is slow to give the directory back", syscall.EBUSY},
 	TooManyOpen:    {"too many open files", syscall.ENFILE},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
+	Declined:       {"the store has too much queued", syscall.EIO},
 }
 
+func (k Kind) known() bool { return int(k) < len(kinds) && kinds[k].text != "" }
+
 func (k Kind) Error() string {
-	if int(k) >= len(kinds) {
+	if !k.known() {
 		return fmt.Sprintf("error of kind %d", uint32(k))
 	}
 	return kinds[k].text
@@ -118,7 +124,7 @@ func (k Kind) Error() string {
 
 // Errno returns what a system call reports for the kind.
 func (k Kind) Errno() syscall.Errno {
-	if int(k) >= len(kinds) {
+	if !k.known() {
 		return syscall.EIO
 	}
 	return kinds[k].errno

@@ -141,6 +141,7 @@ type Placed struct {
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`                            // of a copy that was verified, if the command asked
 	PermitWait    int64                  `protobuf:"varint,14,opt,name=permit_wait,json=permitWait,proto3" json:"permit_wait,omitempty"` // of a forwarded upload: the nanoseconds that it waited for its turns on the link
+	Store         *uint32                `protobuf:"varint,61,opt,name=store,proto3,oneof" json:"store,omitempty"`                       // of a forwarded upload that was sent anywhere: the store that it went to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *Placed) GetDigest() []byte {
 func (x *Placed) GetPermitWait() int64 {
 	if x != nil {
 		return x.PermitWait
+	}
+	return 0
+}
+
+func (x *Placed) GetStore() uint32 {
+	if x != nil && x.Store != nil {
+		return *x.Store
 	}
 	return 0
 }
@@ -409,9 +417,10 @@ type StoreReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`     // of a put
-	Forwarded     *Placed                `protobuf:"bytes,4,opt,name=forwarded,proto3" json:"forwarded,omitempty"` // of a put with forward, whatever became of it here
-	Chunk         *Chunk                 `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`         // of a read
+	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`               // of a put
+	Forwarded     *Placed                `protobuf:"bytes,4,opt,name=forwarded,proto3" json:"forwarded,omitempty"`           // of a put with forward, whatever became of it here
+	Chunk         *Chunk                 `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`                   // of a read
+	HeldUp        int64                  `protobuf:"varint,60,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"` // of a put with forward: the nanoseconds that the second hop took beyond the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +490,13 @@ func (x *StoreReply) GetChunk() *Chunk {
 	return nil
 }
 
+func (x *StoreReply) GetHeldUp() int64 {
+	if x != nil {
+		return x.HeldUp
+	}
+	return 0
+}
+
 // UploadHeader says what is being uploaded, and on whose authority.
 type UploadHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -491,8 +507,11 @@ type UploadHeader struct {
 	Growing bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
 	// Whose share of the link it counts against. This is believed only of a peer that
 	// acts for many users, with a session's grant, which names none of them.
-	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
-	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // for up to 8 MiB: each store sends the primary its receipt too
+	User        uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
+	TellPrimary bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // for up to 8 MiB: each store sends the primary its receipt too
+	// If above zero, the store may answer Declined, and do nothing, if it expects to take more nanoseconds than this.
+	Patience      int64 `protobuf:"varint,60,opt,name=patience,proto3" json:"patience,omitempty"`
+	AnyForward    bool  `protobuf:"varint,61,opt,name=any_forward,json=anyForward,proto3" json:"any_forward,omitempty"` // a quicker store at the same site may take the place of forward
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +591,20 @@ func (x *UploadHeader) GetUser() uint32 {
 func (x *UploadHeader) GetTellPrimary() bool {
 	if x != nil {
 		return x.TellPrimary
+	}
+	return false
+}
+
+func (x *UploadHeader) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
+}
+
+func (x *UploadHeader) GetAnyForward() bool {
+	if x != nil {
+		return x.AnyForward
 	}
 	return false
 }
@@ -1463,13 +1496,15 @@ const file_store_proto_rawDesc = "" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\x9d\x01\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\xc2\x01\n" +
 	"\x06Placed\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vpermit_wait\x18\x0e \x01(\x03R\n" +
-	"permitWait\"7\n" +
+	"permitWait\x12\x19\n" +
+	"\x05store\x18= \x01(\rH\x00R\x05store\x88\x01\x01B\b\n" +
+	"\x06_store\"7\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"D\n" +
@@ -1480,14 +1515,15 @@ const file_store_proto_rawDesc = "" +
 	"\x03put\x18\x02 \x01(\v2\x12.twinfs.v1.PutBlobR\x03put\x12'\n" +
 	"\x04read\x18\x03 \x01(\v2\x13.twinfs.v1.ReadCopyR\x04read\"?\n" +
 	"\fStoreReplies\x12/\n" +
-	"\areplies\x18\x01 \x03(\v2\x15.twinfs.v1.StoreReplyR\areplies\"\xd1\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x15.twinfs.v1.StoreReplyR\areplies\"\xea\x01\n" +
 	"\n" +
 	"StoreReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xeb\x01\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x17\n" +
+	"\aheld_up\x18< \x01(\x03R\x06heldUp\"\xa8\x02\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1495,7 +1531,10 @@ const file_store_proto_rawDesc = "" +
 	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x12\x18\n" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
-	"\ftell_primary\x18\a \x01(\bR\vtellPrimaryB\n" +
+	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x12\x1a\n" +
+	"\bpatience\x18< \x01(\x03R\bpatience\x12\x1f\n" +
+	"\vany_forward\x18= \x01(\bR\n" +
+	"anyForwardB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
@@ -1690,6 +1729,7 @@ func file_store_proto_init() {
 		return
 	}
 	file_types_proto_init()
+	file_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_store_proto_msgTypes[8].OneofWrappers = []any{}
 	file_store_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

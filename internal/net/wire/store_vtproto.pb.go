@@ -70,6 +70,10 @@ func (m *Placed) CloneVT() *Placed {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.Store; rhs != nil {
+		tmpVal := *rhs
+		r.Store = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +182,7 @@ func (m *StoreReply) CloneVT() *StoreReply {
 	r.Receipt = m.Receipt.CloneVT()
 	r.Forwarded = m.Forwarded.CloneVT()
 	r.Chunk = m.Chunk.CloneVT()
+	r.HeldUp = m.HeldUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,6 +205,8 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.Growing = m.Growing
 	r.User = m.User
 	r.TellPrimary = m.TellPrimary
+	r.Patience = m.Patience
+	r.AnyForward = m.AnyForward
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
 		r.Forward = &tmpVal
@@ -580,6 +587,9 @@ func (this *Placed) EqualVT(that *Placed) bool {
 	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
+	if p, q := this.Store, that.Store; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -724,6 +734,9 @@ func (this *StoreReply) EqualVT(that *StoreReply) bool {
 	if !this.Chunk.EqualVT(that.Chunk) {
 		return false
 	}
+	if this.HeldUp != that.HeldUp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -759,6 +772,12 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.TellPrimary != that.TellPrimary {
+		return false
+	}
+	if this.Patience != that.Patience {
+		return false
+	}
+	if this.AnyForward != that.AnyForward {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1365,6 +1384,13 @@ func (m *Placed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Store != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Store))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -1626,6 +1652,13 @@ func (m *StoreReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldUp))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Chunk != nil {
 		size, err := m.Chunk.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1703,6 +1736,25 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnyForward {
+		i--
+		if m.AnyForward {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Patience != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patience))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.TellPrimary {
 		i--
@@ -2687,6 +2739,9 @@ func (m *Placed) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Store != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Store))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2786,6 +2841,9 @@ func (m *StoreReply) SizeVT() (n int) {
 		l = m.Chunk.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeldUp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldUp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2818,6 +2876,12 @@ func (m *UploadHeader) SizeVT() (n int) {
 	}
 	if m.TellPrimary {
 		n += 2
+	}
+	if m.Patience != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Patience))
+	}
+	if m.AnyForward {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3516,6 +3580,26 @@ func (m *Placed) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Store = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4137,6 +4221,25 @@ func (m *StoreReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldUp", wireType)
+			}
+			m.HeldUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldUp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4358,6 +4461,45 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TellPrimary = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patience", wireType)
+			}
+			m.Patience = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Patience |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyForward", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyForward = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1311,15 +1311,18 @@ func (x *Grant) GetSnapshot() uint64 {
 
 // StoreInfo is what clients need in order to choose and reach a store.
 type StoreInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Site          uint32                 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"` // index of the site: 0 or 1
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	State         StoreInfo_State        `protobuf:"varint,5,opt,name=state,proto3,enum=twinfs.v1.StoreInfo_State" json:"state,omitempty"`
-	Capacity      uint64                 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Free          uint64                 `protobuf:"varint,7,opt,name=free,proto3" json:"free,omitempty"`
-	Full          bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Site     uint32                 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"` // index of the site: 0 or 1
+	Address  string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	State    StoreInfo_State        `protobuf:"varint,5,opt,name=state,proto3,enum=twinfs.v1.StoreInfo_State" json:"state,omitempty"`
+	Capacity uint64                 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Free     uint64                 `protobuf:"varint,7,opt,name=free,proto3" json:"free,omitempty"`
+	Full     bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	// It has lately been far slower than the other stores at its site.
+	SlowWrites    bool `protobuf:"varint,60,opt,name=slow_writes,json=slowWrites,proto3" json:"slow_writes,omitempty"`
+	SlowReads     bool `protobuf:"varint,61,opt,name=slow_reads,json=slowReads,proto3" json:"slow_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1409,20 @@ func (x *StoreInfo) GetFree() uint64 {
 func (x *StoreInfo) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *StoreInfo) GetSlowWrites() bool {
+	if x != nil {
+		return x.SlowWrites
+	}
+	return false
+}
+
+func (x *StoreInfo) GetSlowReads() bool {
+	if x != nil {
+		return x.SlowReads
 	}
 	return false
 }
@@ -1830,7 +1847,7 @@ const file_types_proto_rawDesc = "" +
 	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12\x14\n" +
 	"\x05dated\x18\n" +
 	" \x01(\x03R\x05dated\x12\x1a\n" +
-	"\bsnapshot\x18\v \x01(\x04R\bsnapshotJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd3\x01J\x06\b\xd3\x01\x10\xd4\x01\"\x86\x02\n" +
+	"\bsnapshot\x18\v \x01(\x04R\bsnapshotJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd3\x01J\x06\b\xd3\x01\x10\xd4\x01\"\xc6\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1839,7 +1856,11 @@ const file_types_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.twinfs.v1.StoreInfo.StateR\x05state\x12\x1a\n" +
 	"\bcapacity\x18\x06 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\a \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\b \x01(\bR\x04full\"1\n" +
+	"\x04full\x18\b \x01(\bR\x04full\x12\x1f\n" +
+	"\vslow_writes\x18< \x01(\bR\n" +
+	"slowWrites\x12\x1d\n" +
+	"\n" +
+	"slow_reads\x18= \x01(\bR\tslowReads\"1\n" +
 	"\x05State\x12\x06\n" +
 	"\x02UP\x10\x00\x12\b\n" +
 	"\x04DOWN\x10\x01\x12\f\n" +

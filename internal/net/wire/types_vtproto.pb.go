@@ -383,6 +383,8 @@ func (m *StoreInfo) CloneVT() *StoreInfo {
 	r.Capacity = m.Capacity
 	r.Free = m.Free
 	r.Full = m.Full
+	r.SlowWrites = m.SlowWrites
+	r.SlowReads = m.SlowReads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1045,6 +1047,12 @@ func (this *StoreInfo) EqualVT(that *StoreInfo) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.SlowWrites != that.SlowWrites {
+		return false
+	}
+	if this.SlowReads != that.SlowReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2197,6 +2205,30 @@ func (m *StoreInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowReads {
+		i--
+		if m.SlowReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.SlowWrites {
+		i--
+		if m.SlowWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Full {
 		i--
 		if m.Full {
@@ -2936,6 +2968,12 @@ func (m *StoreInfo) SizeVT() (n int) {
 	}
 	if m.Full {
 		n += 2
+	}
+	if m.SlowWrites {
+		n += 3
+	}
+	if m.SlowReads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5698,6 +5736,46 @@ func (m *StoreInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowWrites = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

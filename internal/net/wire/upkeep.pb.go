@@ -73,7 +73,7 @@ func (x ChangeStore_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeStore_Action.Descriptor instead.
 func (ChangeStore_Action) EnumDescriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{6, 0}
+	return file_upkeep_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Upkeep is a request about stores and copies. Reply: upkeep.
@@ -394,6 +394,7 @@ type StoreHeartbeat struct {
 	Care          *DiskCare           `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
 	Fetched       uint64              `protobuf:"varint,144,opt,name=fetched,proto3" json:"fetched,omitempty"`   // bytes of other stores' copies that have arrived since the last heartbeat
 	Milestone     *Milestone          `protobuf:"bytes,42,opt,name=milestone,proto3" json:"milestone,omitempty"` // as in RegisterStore
+	Times         *StoreTimes         `protobuf:"bytes,61,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +513,82 @@ func (x *StoreHeartbeat) GetMilestone() *Milestone {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetTimes() *StoreTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// StoreTimes are means in nanoseconds, since a store's last heartbeat. Zero means that it had no such work.
+type StoreTimes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Puts          int64                  `protobuf:"varint,1,opt,name=puts,proto3" json:"puts,omitempty"`                                                                                    // for its disk to make a bundle of small copies
+	Streams       int64                  `protobuf:"varint,2,opt,name=streams,proto3" json:"streams,omitempty"`                                                                              // to write one part of a large copy, or to sync it
+	Reads         int64                  `protobuf:"varint,3,opt,name=reads,proto3" json:"reads,omitempty"`                                                                                  // to read one part
+	Forwards      map[uint32]int64       `protobuf:"bytes,4,rep,name=forwards,proto3" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each other store to answer the small puts that it passed on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreTimes) Reset() {
+	*x = StoreTimes{}
+	mi := &file_upkeep_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreTimes) ProtoMessage() {}
+
+func (x *StoreTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreTimes.ProtoReflect.Descriptor instead.
+func (*StoreTimes) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreTimes) GetPuts() int64 {
+	if x != nil {
+		return x.Puts
+	}
+	return 0
+}
+
+func (x *StoreTimes) GetStreams() int64 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+func (x *StoreTimes) GetReads() int64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *StoreTimes) GetForwards() map[uint32]int64 {
+	if x != nil {
+		return x.Forwards
+	}
+	return nil
+}
+
 // DiskCare is how a store's looking after its disk stands.
 type DiskCare struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +601,7 @@ type DiskCare struct {
 
 func (x *DiskCare) Reset() {
 	*x = DiskCare{}
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +613,7 @@ func (x *DiskCare) String() string {
 func (*DiskCare) ProtoMessage() {}
 
 func (x *DiskCare) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +626,7 @@ func (x *DiskCare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCare.ProtoReflect.Descriptor instead.
 func (*DiskCare) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{3}
+	return file_upkeep_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskCare) GetQuarantinedFiles() uint64 {
@@ -586,7 +663,7 @@ type ClientCredential struct {
 
 func (x *ClientCredential) Reset() {
 	*x = ClientCredential{}
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +675,7 @@ func (x *ClientCredential) String() string {
 func (*ClientCredential) ProtoMessage() {}
 
 func (x *ClientCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +688,7 @@ func (x *ClientCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientCredential.ProtoReflect.Descriptor instead.
 func (*ClientCredential) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{4}
+	return file_upkeep_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientCredential) GetRole() string {
@@ -658,7 +735,7 @@ type ReportCopy struct {
 
 func (x *ReportCopy) Reset() {
 	*x = ReportCopy{}
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +747,7 @@ func (x *ReportCopy) String() string {
 func (*ReportCopy) ProtoMessage() {}
 
 func (x *ReportCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +760,7 @@ func (x *ReportCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCopy.ProtoReflect.Descriptor instead.
 func (*ReportCopy) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{5}
+	return file_upkeep_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportCopy) GetIno() uint64 {
@@ -734,7 +811,7 @@ type ChangeStore struct {
 
 func (x *ChangeStore) Reset() {
 	*x = ChangeStore{}
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +823,7 @@ func (x *ChangeStore) String() string {
 func (*ChangeStore) ProtoMessage() {}
 
 func (x *ChangeStore) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +836,7 @@ func (x *ChangeStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStore.ProtoReflect.Descriptor instead.
 func (*ChangeStore) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{6}
+	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeStore) GetName() string {
@@ -799,7 +876,7 @@ type SurveyStores struct {
 
 func (x *SurveyStores) Reset() {
 	*x = SurveyStores{}
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +888,7 @@ func (x *SurveyStores) String() string {
 func (*SurveyStores) ProtoMessage() {}
 
 func (x *SurveyStores) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +901,7 @@ func (x *SurveyStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyStores.ProtoReflect.Descriptor instead.
 func (*SurveyStores) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{7}
+	return file_upkeep_proto_rawDescGZIP(), []int{8}
 }
 
 // NoteBackup keeps compaction from the files that a backup is about to list. Reply: record.
@@ -836,7 +913,7 @@ type NoteBackup struct {
 
 func (x *NoteBackup) Reset() {
 	*x = NoteBackup{}
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +925,7 @@ func (x *NoteBackup) String() string {
 func (*NoteBackup) ProtoMessage() {}
 
 func (x *NoteBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +938,7 @@ func (x *NoteBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackup.ProtoReflect.Descriptor instead.
 func (*NoteBackup) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{8}
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
 }
 
 // ReleaseOrphans lets deletion go on at a site where a forced promotion stopped it.
@@ -874,7 +951,7 @@ type ReleaseOrphans struct {
 
 func (x *ReleaseOrphans) Reset() {
 	*x = ReleaseOrphans{}
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +963,7 @@ func (x *ReleaseOrphans) String() string {
 func (*ReleaseOrphans) ProtoMessage() {}
 
 func (x *ReleaseOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +976,7 @@ func (x *ReleaseOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOrphans.ProtoReflect.Descriptor instead.
 func (*ReleaseOrphans) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{9}
+	return file_upkeep_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseOrphans) GetSite() uint32 {
@@ -923,7 +1000,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1012,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1025,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{10}
+	return file_upkeep_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreReport) GetInfo() *StoreInfo {
@@ -1007,7 +1084,7 @@ type UpkeepReply struct {
 
 func (x *UpkeepReply) Reset() {
 	*x = UpkeepReply{}
-	mi := &file_upkeep_proto_msgTypes[11]
+	mi := &file_upkeep_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1096,7 @@ func (x *UpkeepReply) String() string {
 func (*UpkeepReply) ProtoMessage() {}
 
 func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[11]
+	mi := &file_upkeep_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1109,7 @@ func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpkeepReply.ProtoReflect.Descriptor instead.
 func (*UpkeepReply) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{11}
+	return file_upkeep_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpkeepReply) GetStore() uint32 {
@@ -1147,7 +1224,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_upkeep_proto_msgTypes[12]
+	mi := &file_upkeep_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1236,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[12]
+	mi := &file_upkeep_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1249,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{12}
+	return file_upkeep_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backlog) GetSingleSiteFiles() uint64 {
@@ -1287,7 +1364,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
 	"\x05stamp\x18) \x01(\x04R\x05stamp\x122\n" +
-	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestoneJ\x04\b\a\x10\b\"\xb5\x03\n" +
+	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestoneJ\x04\b\a\x10\b\"\xe2\x03\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1301,7 +1378,17 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
 	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\x12\x19\n" +
 	"\afetched\x18\x90\x01 \x01(\x04R\afetched\x122\n" +
-	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\"\xab\x01\n" +
+	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12+\n" +
+	"\x05times\x18= \x01(\v2\x15.twinfs.v1.StoreTimesR\x05times\"\xce\x01\n" +
+	"\n" +
+	"StoreTimes\x12\x12\n" +
+	"\x04puts\x18\x01 \x01(\x03R\x04puts\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\x03R\astreams\x12\x14\n" +
+	"\x05reads\x18\x03 \x01(\x03R\x05reads\x12?\n" +
+	"\bforwards\x18\x04 \x03(\v2#.twinfs.v1.StoreTimes.ForwardsEntryR\bforwards\x1a;\n" +
+	"\rForwardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xab\x01\n" +
 	"\bDiskCare\x12+\n" +
 	"\x11quarantined_files\x18\x01 \x01(\x04R\x10quarantinedFiles\x12+\n" +
 	"\x11quarantined_bytes\x18\x02 \x01(\x04R\x10quarantinedBytes\x12/\n" +
@@ -1388,60 +1475,64 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 }
 
 var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_upkeep_proto_goTypes = []any{
 	(ChangeStore_Action)(0),  // 0: twinfs.v1.ChangeStore.Action
 	(*Upkeep)(nil),           // 1: twinfs.v1.Upkeep
 	(*RegisterStore)(nil),    // 2: twinfs.v1.RegisterStore
 	(*StoreHeartbeat)(nil),   // 3: twinfs.v1.StoreHeartbeat
-	(*DiskCare)(nil),         // 4: twinfs.v1.DiskCare
-	(*ClientCredential)(nil), // 5: twinfs.v1.ClientCredential
-	(*ReportCopy)(nil),       // 6: twinfs.v1.ReportCopy
-	(*ChangeStore)(nil),      // 7: twinfs.v1.ChangeStore
-	(*SurveyStores)(nil),     // 8: twinfs.v1.SurveyStores
-	(*NoteBackup)(nil),       // 9: twinfs.v1.NoteBackup
-	(*ReleaseOrphans)(nil),   // 10: twinfs.v1.ReleaseOrphans
-	(*StoreReport)(nil),      // 11: twinfs.v1.StoreReport
-	(*UpkeepReply)(nil),      // 12: twinfs.v1.UpkeepReply
-	(*Backlog)(nil),          // 13: twinfs.v1.Backlog
-	(*LinkPolicy)(nil),       // 14: twinfs.v1.LinkPolicy
-	(*Evict)(nil),            // 15: twinfs.v1.Evict
-	(*Milestone)(nil),        // 16: twinfs.v1.Milestone
-	(*DiskFault)(nil),        // 17: twinfs.v1.DiskFault
-	(*BlobID)(nil),           // 18: twinfs.v1.BlobID
-	(*Copy)(nil),             // 19: twinfs.v1.Copy
-	(*StoreInfo)(nil),        // 20: twinfs.v1.StoreInfo
-	(*SlowHolder)(nil),       // 21: twinfs.v1.SlowHolder
+	(*StoreTimes)(nil),       // 4: twinfs.v1.StoreTimes
+	(*DiskCare)(nil),         // 5: twinfs.v1.DiskCare
+	(*ClientCredential)(nil), // 6: twinfs.v1.ClientCredential
+	(*ReportCopy)(nil),       // 7: twinfs.v1.ReportCopy
+	(*ChangeStore)(nil),      // 8: twinfs.v1.ChangeStore
+	(*SurveyStores)(nil),     // 9: twinfs.v1.SurveyStores
+	(*NoteBackup)(nil),       // 10: twinfs.v1.NoteBackup
+	(*ReleaseOrphans)(nil),   // 11: twinfs.v1.ReleaseOrphans
+	(*StoreReport)(nil),      // 12: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),      // 13: twinfs.v1.UpkeepReply
+	(*Backlog)(nil),          // 14: twinfs.v1.Backlog
+	nil,                      // 15: twinfs.v1.StoreTimes.ForwardsEntry
+	(*LinkPolicy)(nil),       // 16: twinfs.v1.LinkPolicy
+	(*Evict)(nil),            // 17: twinfs.v1.Evict
+	(*Milestone)(nil),        // 18: twinfs.v1.Milestone
+	(*DiskFault)(nil),        // 19: twinfs.v1.DiskFault
+	(*BlobID)(nil),           // 20: twinfs.v1.BlobID
+	(*Copy)(nil),             // 21: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 22: twinfs.v1.StoreInfo
+	(*SlowHolder)(nil),       // 23: twinfs.v1.SlowHolder
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
 	3,  // 1: twinfs.v1.Upkeep.heartbeat:type_name -> twinfs.v1.StoreHeartbeat
-	6,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
-	7,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
-	8,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
-	10, // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
-	14, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
-	9,  // 7: twinfs.v1.Upkeep.note_backup:type_name -> twinfs.v1.NoteBackup
-	15, // 8: twinfs.v1.Upkeep.evict:type_name -> twinfs.v1.Evict
-	16, // 9: twinfs.v1.RegisterStore.milestone:type_name -> twinfs.v1.Milestone
-	5,  // 10: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
-	17, // 11: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
-	4,  // 12: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
-	16, // 13: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
-	18, // 14: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	19, // 15: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 16: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	20, // 17: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	16, // 18: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
-	11, // 19: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	13, // 20: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 21: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
-	21, // 22: twinfs.v1.UpkeepReply.slow_holders:type_name -> twinfs.v1.SlowHolder
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
+	8,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
+	9,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
+	11, // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
+	16, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
+	10, // 7: twinfs.v1.Upkeep.note_backup:type_name -> twinfs.v1.NoteBackup
+	17, // 8: twinfs.v1.Upkeep.evict:type_name -> twinfs.v1.Evict
+	18, // 9: twinfs.v1.RegisterStore.milestone:type_name -> twinfs.v1.Milestone
+	6,  // 10: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
+	19, // 11: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	5,  // 12: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
+	18, // 13: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
+	4,  // 14: twinfs.v1.StoreHeartbeat.times:type_name -> twinfs.v1.StoreTimes
+	15, // 15: twinfs.v1.StoreTimes.forwards:type_name -> twinfs.v1.StoreTimes.ForwardsEntry
+	20, // 16: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	21, // 17: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 18: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	22, // 19: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	18, // 20: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
+	12, // 21: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	14, // 22: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
+	6,  // 23: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
+	23, // 24: twinfs.v1.UpkeepReply.slow_holders:type_name -> twinfs.v1.SlowHolder
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1463,14 +1554,14 @@ func file_upkeep_proto_init() {
 		(*Upkeep_NoteBackup)(nil),
 		(*Upkeep_Evict)(nil),
 	}
-	file_upkeep_proto_msgTypes[3].OneofWrappers = []any{}
+	file_upkeep_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

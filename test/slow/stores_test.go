@@ -1,0 +1,66 @@
+package slow
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// keepSaving saves files that need the stores, and reads each back at the other site, until the test ends.
+func keepSaving(t *testing.T, g *gridtest.Grid) {
+	t.Helper()
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for writer := range 8 {
+		writers.Go(func() {
+			data := make([]byte, 100<<10)
+			for n := 0; ctx.Err() == nil; n++ {
+				name := fmt.Sprint(writer, "-", n%20)
+				rand.Read(data)
+				if err := os.WriteFile(filepath.Join(g.Mount("northgate"), name), data, 0o600); err != nil {
+					t.Error(err)
+					return
+				}
+				if got, err := os.ReadFile(filepath.Join(g.Mount("southmere"), name)); !bytes.Equal(got, data) {
+					t.Errorf("%s has wrong bytes, or %v", name, err)
+					return
+				}
+			}
+		})
+	}
+	t.Cleanup(func() { stop(); writers.Wait() })
+}
+
+func TestTheStatusNamesASlowStoreUntilItKeepsUp(t *testing.T) {
+	gridtest.NeedFUSE(t)
+	gridtest.Long(t)
+	t.Parallel()
+	const store = "southmere-store2"
+	for _, slowness := range []string{"--disk-sync=400ms", "--path-rtt=600ms"} {
+		t.Run(slowness, func(t *testing.T) {
+			t.Parallel()
+			g := gridtest.Start(t)
+			keepSaving(t, g)
+			named := func(r *status.Report) bool {
+				return slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.Name == store && n.Slow })
+			}
+			g.Run("lab", "slow", store, slowness)
+			r := g.WaitFor("word of the slow store", named)
+			if !strings.Contains(strings.Join(r.ToDo, " "), store) || r.Mode != status.TwoSite {
+				t.Errorf("the grid is %s, and the status advises %q", r.Mode, r.ToDo)
+			}
+			g.Run("lab", "slow", store)
+			g.WaitFor("the store to be cleared", func(r *status.Report) bool { return r.Primary != "" && !named(r) })
+		})
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,4 +48,25 @@ the second job starts, and stay so until every byte of it has been read back.`,
 		}
 		return s.Run(ctx)
 	})
+}
+
+func benchSharedFileCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "shared-file",
+		Short: "Have many mounts write one file, and count what a bystander's saves lose",
+		Long: `Have many mounts write one file, and count what a bystander's saves lose.
+
+A rank on each mount but the last writes its own records, of uneven length. The bystander
+saves files of 4 KiB flat out through the last, first alone. Every byte is read back.`,
+		Example: `  twinfs up --centres 49 &
+  twinfs-test bench shared-file --on "$(ls -d twinfs-grid/mnt/centre* | paste -sd,)"`,
+	}
+	s := bench.SharedFile{Options: bench.Options{Size: 4 << 10}, AsOthers: os.Geteuid() == 0}
+	flags := cmd.Flags()
+	flags.Float64Var(&s.Rate, "rate", 1250, "records that fall due a second, among all the ranks")
+	flags.DurationVar(&s.Limit, "limit", 20*time.Second, "for how long they do")
+	flags.IntVar(&s.Workers, "workers", 64, "the bystander's writers")
+	flags.BoolVar(&s.Even, "even", false, "give all records one length")
+	flags.BoolVar(&s.AsOthers, "as-others", s.AsOthers, "the bystander is a user of her own, which needs root")
+	return a.courseCommand(cmd, &s.Options, func(ctx context.Context, _ *gauged) (*bench.Course, error) { return s.Run(ctx) })
 }

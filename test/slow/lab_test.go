@@ -40,3 +40,13 @@ func TestTheBenchmarkOfSlowNodesChecksBothJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBenchmarkOfASharedFileChecksEveryRecord(t *testing.T) {
+	gridtest.NeedFUSE(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=3")
+	out := g.Run("bench", "shared-file", "--rate=200", "--limit=2s", "--workers=2", "--dirs=2", "--as-others=false")
+	if !strings.Contains(out, "every byte read back was right") || !strings.Contains(out, "bystander's loss") {
+		t.Errorf("it said:\n%s", out)
+	}
+}

@@ -35,10 +35,9 @@ func (c *call) recall(f *writers.File, n *inode, s writers.Scope, inTheWay []*wr
 	}
 	holders := make([]wire.RangeHolder, len(inTheWay))
 	for i, l := range inTheWay {
-		has := f.Scope(l)
-		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID, Maps: has.Maps}
-		if has.Maps && len(f.Leases) < writers.MaxLeases {
-			part := s.Ranges.Without(s.Ranges.Without(has.Ranges))
+		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID, Maps: l.Maps()}
+		if l.Maps() && len(f.Leases) < writers.MaxLeases {
+			part := s.Ranges.Without(s.Ranges.Without(f.Scope(l).Ranges))
 			holders[i].InPart, holders[i].Part = true, part[:min(len(part), wire.MaxLeasedRanges/2)].Bounds()
 		}
 	}

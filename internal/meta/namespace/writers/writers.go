@@ -18,10 +18,12 @@
 package writers
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
@@ -29,14 +31,13 @@ import (
 )
 
 // Table is the first byte of this package's keys. With an inode's number, the key lists the file's
-// leases. With a lease's number too, it has the ranges of a lease that has some, but not all.
+// leases. With a lease's number too, it has the ranges of a lease that has some, but not all, or their index (pages.go).
 const Table = 'y'
 
 const (
 	// MaxLeases is how many one file can have. One more has the oldest recalled.
 	MaxLeases = 4096
-	// A file's leases share fileRanges, though each may have minRanges. Every
-	// request for more reads them all.
+	// A file's leases share fileRanges, though each may have minRanges.
 	fileRanges = 1 << 16
 	minRanges  = 16
 )
@@ -74,13 +75,13 @@ func ScopeOf(edits []*wire.Edit) Scope {
 	return s
 }
 
-// conflicts reports whether the order of two scopes' work matters, in a file of the given
+// conflicts reports whether the order of a scope's work and a lease's matters, in a file of the given
 // size. That of appends is left to their saves.
-func (s Scope) conflicts(other Scope, size uint64) bool {
-	if s.Maps || other.Maps {
-		return s.Maps != other.Maps && s.Ranges.Overlaps(other.Ranges)
+func (f *File) conflicts(s Scope, l *Lease, size uint64) bool {
+	if s.Maps || l.Maps() {
+		return s.Maps != l.Maps() && f.overlaps(l, s.Ranges)
 	}
-	return s.Ranges.Overlaps(other.Ranges) || s.Appends && other.Ranges.Limit() > size || other.Appends && s.Ranges.Limit() > size
+	return f.overlaps(l, s.Ranges) || s.Appends && f.limit(l) > size || l.scope.Appends && s.Ranges.Limit() > size
 }
 
 // Covers reports whether the scope includes another.
@@ -102,7 +103,14 @@ type Lease struct {
 	hasKey  bool // its ranges are stored apart
 	loaded  bool
 	changed bool // its ranges have
+
+	paged   bool       // they are stored in pages
+	index   packed     // of those; nil until it is read
+	inPages ranges.Set // what those hold, once it is loaded
 }
+
+// Maps reports whether it is a mapping lease.
+func (l *Lease) Maps() bool { return l.scope.Maps }
 
 // A File is one file's leases, oldest first, while a change works on them.
 type File struct {
@@ -110,7 +118,7 @@ type File struct {
 	ino    uint64
 	Leases []*Lease
 
-	stored  bool
+	stored  []byte // the list; nil if there is none
 	changed bool
 	removed []*Lease
 	err     error // the first damage that was met
@@ -125,6 +133,7 @@ const (
 	keepsTime
 	maps
 	isStalled
+	isPaged
 	endOfFlags
 )
 
@@ -149,20 +158,23 @@ func Load(r kv.Reader, ino uint64) *File {
 			fields.Fail()
 		}
 		l := &Lease{ID: fields.Uint(), Session: fields.Uint(), Lapsed: flags&isLapsed != 0, hasKey: flags&hasKey != 0}
-		l.KeepsTime, l.Stalled = flags&keepsTime != 0, flags&isStalled != 0
+		l.KeepsTime, l.Stalled, l.paged = flags&keepsTime != 0, flags&isStalled != 0, flags&isPaged != 0
 		l.scope.Appends, l.scope.Maps = flags&mayAppend != 0, flags&maps != 0
 		if flags&hasAll != 0 {
 			l.scope.Ranges = ranges.Set{ranges.All}
 		}
 		f.Leases = append(f.Leases, l)
 	}
-	f.stored, f.err = true, fields.Close("list of range leases")
+	f.stored, f.err = value, fields.Close("list of range leases")
 	return f
 }
 
 // Scope returns what one of the file's leases allows.
 func (f *File) Scope(l *Lease) Scope {
-	if l.hasKey && !l.loaded {
+	if l.paged && !l.loaded {
+		l.inPages = f.readPages(l)
+		l.scope.Ranges = l.inPages
+	} else if l.hasKey && !l.loaded {
 		value, _ := f.r.Get(f.rangesKey(l))
 		fields := codec.NewReader(value)
 		var bounds []uint64
@@ -188,9 +200,7 @@ func (f *File) Store(tx kv.Txn) error {
 		return f.err
 	}
 	for _, l := range f.removed {
-		if l.hasKey {
-			tx.Delete(f.rangesKey(l))
-		}
+		f.storeRanges(tx, l, false)
 	}
 	list := codec.NewWriter(1 + 16*len(f.Leases))
 	for _, l := range f.Leases {
@@ -199,25 +209,30 @@ func (f *File) Store(tx kv.Txn) error {
 			f.storeRanges(tx, l, !all && len(l.scope.Ranges) > 0)
 		}
 		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey)
-		flags |= flag(keepsTime, l.KeepsTime) | flag(maps, l.scope.Maps) | flag(isStalled, l.Stalled)
+		flags |= flag(keepsTime, l.KeepsTime) | flag(maps, l.scope.Maps) | flag(isStalled, l.Stalled) | flag(isPaged, l.paged)
 		list = list.Uint(flags).Uint(l.ID).Uint(l.Session)
 	}
-	if len(f.Leases) > 0 {
+	if len(f.Leases) > 0 && !bytes.Equal(list, f.stored) {
 		tx.Put(f.key(), list)
-	} else if f.stored {
+		f.stored = list
+	} else if len(f.Leases) == 0 && f.stored != nil {
 		tx.Delete(f.key())
 	}
-	return nil
+	return f.err
 }
 
 func (f *File) storeRanges(tx kv.Txn, l *Lease, needsKey bool) {
-	if needsKey {
+	switch {
+	case needsKey && (l.paged || gate.Retired(tx)):
+		f.storePages(tx, l, l.scope.Ranges)
+	case needsKey:
 		value, at := codec.NewWriter(1+6*len(l.scope.Ranges)), uint64(0)
 		for _, bound := range l.scope.Ranges.Bounds() {
 			value, at = value.Uint(bound-at), bound
 		}
 		tx.Put(f.rangesKey(l), value)
-	} else if l.hasKey {
+	case l.hasKey:
+		f.storePages(tx, l, nil)
 		tx.Delete(f.rangesKey(l))
 	}
 	l.hasKey = needsKey
@@ -274,9 +289,9 @@ func (f *File) Alone(session uint64) bool { return len(f.others(session)) == 0 }
 func (f *File) InTheWay(session uint64, s Scope, size uint64) []*Lease {
 	others := f.others(session)
 	if len(others) >= MaxLeases {
-		return append(others[:1], slices.DeleteFunc(others[1:], func(l *Lease) bool { return !s.conflicts(f.Scope(l), size) })...)
+		return append(others[:1], slices.DeleteFunc(others[1:], func(l *Lease) bool { return !f.conflicts(s, l, size) })...)
 	}
-	return slices.DeleteFunc(others, func(l *Lease) bool { return !s.conflicts(f.Scope(l), size) })
+	return slices.DeleteFunc(others, func(l *Lease) bool { return !f.conflicts(s, l, size) })
 }
 
 // Lapse marks a lease whose holder has not answered.
@@ -325,10 +340,13 @@ func (f *File) Grant(l *Lease, s Scope, ahead ranges.Set, size uint64) {
 	had := f.Scope(l)
 	ahead = slices.Clone(ahead[:min(len(ahead), max(f.maxRanges()-len(had.Ranges)-len(s.Ranges), 0))])
 	for _, other := range f.others(l.Session) {
-		taken := f.Scope(other)
+		if len(ahead) == 0 {
+			break
+		}
+		taken := f.search(other)
 		for i, r := range ahead {
-			r = taken.Ranges.FreeStart(r)
-			if taken.Appends {
+			r = taken.freeStart(r)
+			if other.scope.Appends {
 				r.To = min(r.To, size)
 			}
 			ahead[i] = r
@@ -347,14 +365,20 @@ func (f *File) Changed(s Scope, before, after, session, under uint64) {
 	}
 	for _, l := range f.Leases {
 		if ordered := !l.scope.Maps || !s.Maps && l.Session != session; ordered && (l.Lapsed || l.Stalled) && l.ID != under {
-			had := f.Scope(l)
-			left := had.Ranges.Without(changed)
-			f.setScope(l, left[:min(len(left), f.maxRanges())], had.Appends && s.Ranges.Limit() <= before)
+			f.takeFrom(l, changed, l.scope.Appends && s.Ranges.Limit() <= before)
 		}
 	}
 	f.Remove(func(l *Lease) bool {
-		return l.Lapsed && l.ID != under && len(f.Scope(l).Ranges) == 0 && !l.scope.Appends
+		return l.Lapsed && l.ID != under && f.limit(l) == 0 && !l.scope.Appends
 	})
+}
+
+// takeFrom leaves a lease unread if it loses nothing.
+func (f *File) takeFrom(l *Lease, changed ranges.Set, stillAppends bool) {
+	if stillAppends != l.scope.Appends || f.overlaps(l, changed) {
+		left := f.Scope(l).Ranges.Without(changed)
+		f.setScope(l, left[:min(len(left), f.maxRanges())], stillAppends)
+	}
 }
 
 // Drop deletes all that is kept of a file.

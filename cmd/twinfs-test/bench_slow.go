@@ -20,13 +20,17 @@ func benchSlowCommand(a *app) *cobra.Command {
 Files fall due at a fixed rate, and each is timed from then. The nodes are slowed as
 the second job starts, and stay so until every byte of it has been read back.`,
 		Example: `  twinfs-test bench slow --nodes northgate-store1 --disk-rate 15MiB --rate 960
-  twinfs-test bench slow --nodes southmere-meta1 --stolen 0.3 --size 4KiB --rate 20`,
+  twinfs-test bench slow --nodes southmere-meta1 --stolen 0.3 --size 4KiB --rate 20 --after 20s
+  twinfs-test bench slow --nodes northgate-meta1 --kill --size 4KiB --rate 5000 --own --plot kill.svg`,
 	}
 	s := bench.SlowNode{Options: bench.Options{Size: 256 << 10}}
 	var slowness lab.Slowness
 	flags := cmd.Flags()
 	slowness.Flags(flags)
 	nodes := flags.StringSlice("nodes", nil, "the `servers` to slow")
+	kill := flags.Bool("kill", false, "kill them instead, and start them again afterwards")
+	flags.DurationVar(&s.After, "after", 0, "wait so long before the second job")
+	flags.BoolVar(&s.Own, "own", false, "make and fill each directory through one mount only")
 	flags.Float64Var(&s.Rate, "rate", 100, "files that fall due a second")
 	flags.DurationVar(&s.Limit, "limit", 20*time.Second, "for how long they do")
 	flags.IntVar(&s.Workers, "workers", 128, "writers")
@@ -45,6 +49,12 @@ the second job starts, and stay so until every byte of it has been read back.`,
 		}
 		if err := s.Mend(ctx); err != nil { // which also checks the names
 			return nil, err
+		}
+		if *kill {
+			do := func(action lab.Action) func(context.Context) error {
+				return func(ctx context.Context) error { return lab.Control(g.grid.Dir).Do(ctx, action, *nodes...) }
+			}
+			s.Slow, s.Mend = do(lab.Kill), do(lab.Start)
 		}
 		return s.Run(ctx)
 	})

@@ -80,7 +80,7 @@ func (l *load) assumeUser() error {
 }
 
 func (l *load) saveOne(w *worker, n int, due time.Time) error {
-	err := w.write(l.path(w.on, n), n)
+	err := w.write(l.path(l.owner(l.dirOf(n), w.on), n), n)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,8 +13,9 @@ import (
 // A job is the files that fall due within Limit, and ends when the last is saved.
 type SlowNode struct {
 	Options
-	// Slow is called as the second job starts, and Mend once its files have been read back.
+	// Slow is called After before the second job starts, and Mend once its files have been read back.
 	Slow, Mend func(context.Context) error
+	After      time.Duration
 	Gauge      Gauge
 }
 
@@ -37,9 +39,17 @@ func (s SlowNode) Run(ctx context.Context) (*Course, error) {
 	if err := s.measure(ctx, c, "healthy", healthy); err != nil {
 		return nil, err
 	}
+	stopRecording := record(ctx, s.Gauge)
 	err := s.Slow(ctx)
 	if err == nil {
+		err = sleep(ctx, s.After)
+	}
+	if err == nil {
 		err = s.measure(ctx, c, "slow", slow)
+	}
+	readings := stopRecording()
+	if i := slices.IndexFunc(readings, func(r stamped) bool { return r.Epoch > readings[0].Epoch }); i >= 0 {
+		c.figure("another server leads after, s", readings[i].at.Sub(readings[0].at).Seconds())
 	}
 	return c, cmp.Or(err, s.Mend(context.WithoutCancel(ctx)))
 }
@@ -67,6 +77,14 @@ func (l *load) dueBetween(from, to time.Time) Latency {
 	return latencyOf(took)
 }
 
+// longestPause returns the longest time in which no save was confirmed.
+func (l *load) longestPause(last time.Time) (longest time.Duration) {
+	for _, s := range l.saves { // in the order of their ends
+		longest, last = max(longest, s.to.Sub(last)), s.to
+	}
+	return longest
+}
+
 func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) error {
 	before, start := s.Gauge(ctx), time.Now()
 	if err := l.job(ctx, start, s.Limit); err != nil {
@@ -78,6 +96,7 @@ func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) 
 	c.figure(name+": p50, ms", all.P50)
 	c.figure(name+": p99, ms", all.P99)
 	c.figure(name+": slowest, ms", all.Max)
+	c.figure(name+": longest pause, s", l.longestPause(start).Seconds())
 	bySecond, worst := Series{Name: name + ": p99, ms"}, 0.0
 	for at := time.Duration(0); at < s.Limit; at += time.Second {
 		p99 := l.dueBetween(start.Add(at), start.Add(at+time.Second)).P99

@@ -36,6 +36,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/salvage"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/starvation"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -66,6 +67,7 @@ type server struct {
 	stores       storeReports
 	retirement   *retirement
 	load         overloadGauge
+	withheld     starvation.Gauge
 	relay        *relay.Service
 	pauses       *pauseGuard
 
@@ -196,6 +198,8 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)
+	s.tasks.start(s.withheld.Run)
+	c.Withheld = s.withheld.Share
 	c.Overloaded, c.OutOfRoom, c.Backup = s.load.overloaded, holder.OutOfRoom, restored
 	c.Flagged = func() bool { return s.driver.flagged.Swap(false) }
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())

@@ -103,9 +103,9 @@ func pause(ctx context.Context, g *governor, tick time.Duration) bool {
 func follow(ctx context.Context, g *governor, unhurried bool) {
 	defer runtime.GOMAXPROCS(g.most)
 	runtime.GOMAXPROCS(g.now)
-	at, used := time.Now(), processorTime()
+	at, used := time.Now(), ProcessorTime()
 	for tick := busyTick; pause(ctx, g, tick); {
-		elapsed, more := time.Since(at), processorTime()-used
+		elapsed, more := time.Since(at), ProcessorTime()-used
 		at, used = at.Add(elapsed), used+more
 		load := more.Seconds() / elapsed.Seconds()
 		runtime.GOMAXPROCS(g.next(load, elapsed))
@@ -120,7 +120,8 @@ func follow(ctx context.Context, g *governor, unhurried bool) {
 	}
 }
 
-func processorTime() time.Duration {
+// ProcessorTime returns what all the process's threads have used.
+func ProcessorTime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // every Linux has this clock
 	return time.Duration(t.Nano())

@@ -54,6 +54,7 @@ func (r *Replica) journalState() *wire.JournalState {
 	state := &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
 	state.Overloaded, state.Pausing, state.Halting = r.overloaded(), r.ownGait.pausing(), r.ownGait.halting
 	state.Limping, state.Limps = r.ownGait.limping, r.ownGait.limps
+	r.describeStarvation(state)
 	state.Backup, state.MisledMinutes = r.Backup, r.misled.minutes
 	if r.offering {
 		state.Committed, state.Epochs = r.journal.Committed(), r.journal.Epochs()
@@ -270,13 +271,15 @@ func (r *Replica) compareJournals(inSync membership.Set, known func(membership.I
 }
 
 // turn returns how long to leave a vacancy to better candidates: those that the
-// last primary named, then those at its site, then those with lower IDs.
+// last primary named, then those at its site, then those with lower IDs, and last the starved.
 func (r *Replica) turn(now time.Duration) time.Duration {
 	latest, named := r.voter.Latest(), r.voter.Successors()
 	rank := func(member membership.ID) int {
 		switch {
 		case named.Has(member):
 			return int(member)
+		case r.quieter(now, member, starvedPrimary, membership.InSync(latest)) != 0:
+			return 3*membership.Voters + int(member)
 		case member.Site() == membership.ID(latest.Primary).Site():
 			return membership.Voters + int(member)
 		}

@@ -70,6 +70,8 @@ type ownGait struct {
 	halting bool    // halted has just been full; this lasts long enough to be heard
 	limping bool    // as the last primary found, which may have been this server
 	limps   uint32  // how often it has been found so
+
+	yieldedUntil time.Duration // see yieldEvery
 }
 
 func (g *ownGait) tick(now time.Duration, overloaded bool) {
@@ -97,6 +99,7 @@ func (r *Replica) overloaded() bool { return r.Overloaded != nil && r.Overloaded
 type gait struct {
 	known    bool // what the last primary found has been taken over
 	lost     deficit
+	starved  deficit       // see watchStarvation
 	behindAt time.Duration // when it was last behind
 	limp     uint32        // as in ownGait.hear
 	limpedAt time.Duration // when it was found to limp
@@ -158,6 +161,7 @@ func (p *primary) seenToLimp(now time.Duration, member membership.ID) bool {
 
 // watchGaits is called at each tick, and finds which servers limp.
 func (p *primary) watchGaits(now time.Duration) {
+	p.watchStarvation(now)
 	for member := range membership.Servers.All() {
 		said := p.voter.Gossip(member).GetJournal()
 		if member == p.ID {
@@ -223,7 +227,7 @@ func (p *primary) lostBy(member membership.ID) deficit {
 	case member == p.ID:
 		return max(p.gait.lost, p.ownGait.paused)
 	}
-	return p.gaitOf(member).lost
+	return max(p.gaitOf(member).lost, p.gaitOf(member).starved)
 }
 
 func (p *primary) othersAreSteady(member membership.ID) bool {

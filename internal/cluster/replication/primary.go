@@ -140,6 +140,7 @@ func (p *primary) review(now time.Duration) {
 	p.yieldIfStalled(now)
 	p.yieldIfFull(now)
 	p.yieldIfLimping(now)
+	p.yieldIfStarved(now)
 	p.yieldIfExcluded(now)
 	if p.primary == p {
 		p.yieldIfUnrecorded(now)

@@ -20,7 +20,7 @@
 // To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
 // of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
 // stream.go, and are taken in by follow.go. neighbour.go is for a site with no primary in reach.
-// record.go has the stores remember the membership. disks.go and limp.go find the servers that are slow.
+// record.go has the stores remember the membership. disks.go, limp.go and starve.go find the servers that are slow.
 //
 // Invariants:
 //   - The primary waits for a joiner from before it proposes the join, and for a
@@ -117,6 +117,8 @@ type Config struct {
 	EndCacheLeases func(now time.Duration) time.Duration
 	// Overloaded, if set, reports whether the server has lately had more work than its processors could do.
 	Overloaded func() bool
+	// Withheld, if set, returns the share of its time that the server's machine has lately kept from it.
+	Withheld func() float64
 	// Flagged, if set, reports whether the server has given a flagged answer since the last call.
 	Flagged func() bool
 	// OutOfRoom, if set, reports whether a server says that its disk is full. It does so even if it cannot run.

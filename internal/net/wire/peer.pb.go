@@ -1131,19 +1131,21 @@ func (x *Gossip) GetConflict() *Conflict {
 
 // JournalState is how fit a metadata server is to become primary.
 type JournalState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Last          *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
-	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`                                    // it has been level with a primary since it started
-	Willing       bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"`                                    // it would stand
-	Hung          bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`                                          // it resigned because of its disk, which has synced nothing since
-	Overloaded    bool                   `protobuf:"varint,190,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                            // its goroutines queue for the processors
-	Pausing       bool                   `protobuf:"varint,191,opt,name=pausing,proto3" json:"pausing,omitempty"`                                  // it has lately been stopped for much of the time
-	Halting       bool                   `protobuf:"varint,437,opt,name=halting,proto3" json:"halting,omitempty"`                                  // it has been frozen so often that, by its own clock, it limps
-	Limping       bool                   `protobuf:"varint,192,opt,name=limping,proto3" json:"limping,omitempty"`                                  // as the last primary found
-	Limps         uint32                 `protobuf:"varint,193,opt,name=limps,proto3" json:"limps,omitempty"`                                      // how often this process has been found so
-	Backup        *Position              `protobuf:"bytes,393,opt,name=backup,proto3" json:"backup,omitempty"`                                     // the last record of a backup that it started with, and that was yet to be used
-	MisledMinutes uint32                 `protobuf:"varint,408,opt,name=misled_minutes,json=misledMinutes,proto3" json:"misled_minutes,omitempty"` // for how much longer some server's flagged answers may mislead a program
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Last           *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	Whole          bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	Vouched        bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`                                      // it has been level with a primary since it started
+	Willing        bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"`                                      // it would stand
+	Hung           bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`                                            // it resigned because of its disk, which has synced nothing since
+	Overloaded     bool                   `protobuf:"varint,190,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                              // its goroutines queue for the processors
+	Pausing        bool                   `protobuf:"varint,191,opt,name=pausing,proto3" json:"pausing,omitempty"`                                    // it has lately been stopped for much of the time
+	Halting        bool                   `protobuf:"varint,437,opt,name=halting,proto3" json:"halting,omitempty"`                                    // it has been frozen so often that, by its own clock, it limps
+	Limping        bool                   `protobuf:"varint,192,opt,name=limping,proto3" json:"limping,omitempty"`                                    // as the last primary found
+	Withheld       *uint32                `protobuf:"varint,60,opt,name=withheld,proto3,oneof" json:"withheld,omitempty"`                             // the thousandths of its time that its machine has lately kept from it
+	YieldedStarved bool                   `protobuf:"varint,61,opt,name=yielded_starved,json=yieldedStarved,proto3" json:"yielded_starved,omitempty"` // it has lately handed over for that
+	Limps          uint32                 `protobuf:"varint,193,opt,name=limps,proto3" json:"limps,omitempty"`                                        // how often this process has been found so
+	Backup         *Position              `protobuf:"bytes,393,opt,name=backup,proto3" json:"backup,omitempty"`                                       // the last record of a backup that it started with, and that was yet to be used
+	MisledMinutes  uint32                 `protobuf:"varint,408,opt,name=misled_minutes,json=misledMinutes,proto3" json:"misled_minutes,omitempty"`   // for how much longer some server's flagged answers may mislead a program
 	// Only while no primary is in reach, and the sender's neighbour lacks some of its commits:
 	Committed     uint64      `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -1240,6 +1242,20 @@ func (x *JournalState) GetHalting() bool {
 func (x *JournalState) GetLimping() bool {
 	if x != nil {
 		return x.Limping
+	}
+	return false
+}
+
+func (x *JournalState) GetWithheld() uint32 {
+	if x != nil && x.Withheld != nil {
+		return *x.Withheld
+	}
+	return 0
+}
+
+func (x *JournalState) GetYieldedStarved() bool {
+	if x != nil {
+		return x.YieldedStarved
 	}
 	return false
 }
@@ -1780,7 +1796,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vkeeps_blank\x18\x16 \x01(\bR\n" +
 	"keepsBlank\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
-	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xbf\x03\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\x96\x04\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
@@ -1792,12 +1808,15 @@ const file_peer_proto_rawDesc = "" +
 	"overloaded\x12\x19\n" +
 	"\apausing\x18\xbf\x01 \x01(\bR\apausing\x12\x19\n" +
 	"\ahalting\x18\xb5\x03 \x01(\bR\ahalting\x12\x19\n" +
-	"\alimping\x18\xc0\x01 \x01(\bR\alimping\x12\x15\n" +
+	"\alimping\x18\xc0\x01 \x01(\bR\alimping\x12\x1f\n" +
+	"\bwithheld\x18< \x01(\rH\x00R\bwithheld\x88\x01\x01\x12'\n" +
+	"\x0fyielded_starved\x18= \x01(\bR\x0eyieldedStarved\x12\x15\n" +
 	"\x05limps\x18\xc1\x01 \x01(\rR\x05limps\x12,\n" +
 	"\x06backup\x18\x89\x03 \x01(\v2\x13.twinfs.v1.PositionR\x06backup\x12&\n" +
 	"\x0emisled_minutes\x18\x98\x03 \x01(\rR\rmisledMinutes\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12+\n" +
-	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"\x88\x04\n" +
+	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochsB\v\n" +
+	"\t_withheld\"\x88\x04\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1943,6 +1962,7 @@ func file_peer_proto_init() {
 	file_types_proto_init()
 	file_status_proto_init()
 	file_state_proto_init()
+	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

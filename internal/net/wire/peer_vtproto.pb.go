@@ -386,10 +386,15 @@ func (m *JournalState) CloneVT() *JournalState {
 	r.Pausing = m.Pausing
 	r.Halting = m.Halting
 	r.Limping = m.Limping
+	r.YieldedStarved = m.YieldedStarved
 	r.Limps = m.Limps
 	r.Backup = m.Backup.CloneVT()
 	r.MisledMinutes = m.MisledMinutes
 	r.Committed = m.Committed
+	if rhs := m.Withheld; rhs != nil {
+		tmpVal := *rhs
+		r.Withheld = &tmpVal
+	}
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -1100,6 +1105,12 @@ func (this *JournalState) EqualVT(that *JournalState) bool {
 				return false
 			}
 		}
+	}
+	if p, q := this.Withheld, that.Withheld; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.YieldedStarved != that.YieldedStarved {
+		return false
 	}
 	if this.Overloaded != that.Overloaded {
 		return false
@@ -2466,6 +2477,25 @@ func (m *JournalState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.YieldedStarved {
+		i--
+		if m.YieldedStarved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Withheld != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Withheld))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Epochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3341,6 +3371,12 @@ func (m *JournalState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Withheld != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Withheld))
+	}
+	if m.YieldedStarved {
+		n += 3
 	}
 	if m.Overloaded {
 		n += 3
@@ -6321,6 +6357,46 @@ func (m *JournalState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withheld = &v
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldedStarved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YieldedStarved = bool(v != 0)
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)

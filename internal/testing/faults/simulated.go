@@ -41,6 +41,7 @@ var Simulated = []Fault{
 	{"connections-reset", aPause, connectionsReset},
 	{CentreLosesPrimary, aPause, centreLosesPrimary},
 	{"disk-slows", aPause, diskSlows},
+	{"meta-starves", aPause, metaStarves},
 	{"site-disks-hang", singleSite, siteDisksHang},
 	{"sole-site-disks-hang", Outage, soleSiteDisksHang},
 	{"mount-sleeps", aPause, mountSleeps},

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,4 +51,28 @@ func metaSlows(n *Injector) {
 	n.goesOn(status.TwoSite)
 	n.slow(lab.Slowness{}, meta)
 	n.restart(meta) // as in metaLimps
+}
+
+// metaStarves needs the other servers' machines to be quiet, which a lab cannot promise.
+func metaStarves(n *Injector) {
+	const leftOutWithin = 20 * time.Second
+	metas := slices.Concat(n.nodes(config.RoleMeta, n.home), n.nodes(config.RoleMeta, n.away))
+	for _, meta := range metas { // so that none remembers an earlier hand-over
+		n.restart(meta)
+		n.sleep(n.settle)
+		n.AwaitHealth()
+	}
+	meta, began := n.anyMeta(), time.Now()
+	n.slow(lab.Slowness{Stolen: 0.6}, meta)
+	n.awaitStatus("a quieter server to lead, or "+meta+" to be left out", func(r *status.Report) bool {
+		leftOut := slices.ContainsFunc(r.Nodes, func(s status.Node) bool { return s.Name == meta && s.State == status.Slow })
+		return r.Mode == status.TwoSite && (leftOut || meta == n.primary && r.Primary != meta)
+	})
+	if n.err == nil && time.Since(began) > leftOutWithin {
+		n.workload.Failed(fmt.Sprintf("%s set the pace for %v", meta, time.Since(began)))
+	}
+	n.wait(0, 10*time.Second)
+	n.goesOn(status.TwoSite)
+	n.slow(lab.Slowness{}, meta)
+	n.restart(meta)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/provision"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/starvation"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
@@ -45,6 +46,7 @@ type cluster struct {
 // newCluster writes a grid's configuration and credentials to a real folder. It starts nothing.
 func newCluster(dir string, w world, t *trace) (*cluster, error) {
 	c := &cluster{world: w, trace: t, network: simnet.New(w.Link, w.Window)}
+	starvation.InVirtualTime.Store(true)
 	observer := transport.NewHost(c.network.NewMachine("observer", ""))
 	transport.ThisHost = func() *transport.Host {
 		if p := sched.Current(); p != nil {

@@ -59,7 +59,7 @@ func runChaos(seed uint64, trace io.Writer, extra func(*chaos)) (digest uint64, 
 		w.Run(w.between(0, pauses[w.random.IntN(len(pauses))]))
 	}
 
-	w.Weather = Weather{}
+	w.Weather, w.Withheld = Weather{}, [W]float64{}
 	w.Audit()
 	c.mend()
 	for _, n := range w.nodes {

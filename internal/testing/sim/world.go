@@ -49,6 +49,7 @@ type Weather struct {
 type World struct {
 	Weather    Weather
 	Overloaded membership.Set // the servers that say so
+	Withheld   [W]float64     // the share of its time that each says its machine keeps from it
 
 	now    time.Duration
 	events eventQueue

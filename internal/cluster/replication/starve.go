@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A machine can withhold much of its server's time in spells too short for limp.go to see, or while the server says that
+// it is overloaded. Each server gossips the share that it loses so, which its own load does not raise. A starved primary
+// hands over, a starved follower steps aside as a limping one does, and a starved candidate bids last.
+// All of that needs others that are far quieter, so a grid that is starved throughout stays as it is.
+// See journal/458-starved-servers.md.
+
+// A contrast is how much a server must lose, in thousandths of its time, and the percentage of that which a quieter one stays under.
+type contrast struct{ least, percent uint32 }
+
+var (
+	// A hand-over costs a pause and every cache, so it takes more than a drop.
+	starvedPrimary  = contrast{350, 33}
+	starvedFollower = contrast{150, 33}
+	stillStarved    = contrast{75, 67}
+)
+
+// yieldEvery is the least time between a grid's hand-overs for starvation.
+const yieldEvery = 10 * time.Minute
+
+func (r *Replica) describeStarvation(state *wire.JournalState) {
+	if r.Withheld != nil {
+		state.Withheld = new(uint32(1000 * r.Withheld()))
+	}
+	state.YieldedStarved = r.ownGait.ticked < r.ownGait.yieldedUntil
+}
+
+// withheldFrom returns a server's share, or false if it is not heard, or is of a release that does not say.
+func (r *Replica) withheldFrom(now time.Duration, member membership.ID) (share uint32, known bool) {
+	said := r.voter.Gossip(member).GetJournal()
+	if member == r.ID {
+		said = new(wire.JournalState)
+		r.describeStarvation(said)
+	}
+	return said.GetWithheld(), said != nil && said.Withheld != nil && r.voter.Heard(now, member)
+}
+
+// quieter returns those among some servers that stand in a contrast to one.
+func (r *Replica) quieter(now time.Duration, than membership.ID, c contrast, among membership.Set) (quiet membership.Set) {
+	lost, _ := r.withheldFrom(now, than)
+	for member := range among.Without(than).All() {
+		if share, known := r.withheldFrom(now, member); known && lost >= c.least && 100*share < c.percent*lost {
+			quiet = quiet.With(member)
+		}
+	}
+	return quiet
+}
+
+// starvesAlone reports whether a follower is worth doing without. It is dropped only from a whole grid, which
+// can lose either site because the follower returns when it is needed. It stays out until it loses much less.
+func (p *primary) starvesAlone(now time.Duration, member membership.ID) bool {
+	others := membership.Servers.Without(member)
+	if p.limps(member) {
+		return p.quieter(now, member, stillStarved, others) != 0
+	}
+	whole := p.waitFor == membership.Servers && p.voter.Heard(now, membership.Witness)
+	return whole && p.quieter(now, member, starvedFollower, others) == others
+}
+
+// heirs returns the far quieter servers that could take over: the standby if it is one, since the lease then stays at its site.
+func (p *primary) heirs(now time.Duration) (heirs membership.Set) {
+	for member := range p.quieter(now, p.ID, starvedPrimary, p.waitFor).All() {
+		said := p.voter.Gossip(member).GetJournal()
+		if p.sound(now, member) && said.GetWilling() && !p.limps(member) && !p.isFull(member) {
+			heirs = heirs.With(member)
+		}
+	}
+	if heirs.Has(p.ID.Neighbour()) {
+		return membership.Set(0).With(p.ID.Neighbour())
+	}
+	return heirs
+}
+
+// watchStarvation is called at each tick.
+func (p *primary) watchStarvation(now time.Duration) {
+	for member := range membership.Servers.All() {
+		starved := member == p.ID && p.heirs(now) != 0 || member != p.ID && p.starvesAlone(now, member)
+		if g := p.gaitOf(member); starved {
+			g.starved.add(membership.Tick)
+		} else {
+			g.starved.add(-membership.Tick)
+		}
+	}
+}
+
+func (p *primary) yieldIfStarved(now time.Duration) {
+	if p.phase != serving || !p.gait.starved.limps() || now < p.ownGait.yieldedUntil {
+		return
+	}
+	for member := range p.others().All() {
+		if p.voter.Heard(now, member) && p.voter.Gossip(member).GetJournal().GetYieldedStarved() {
+			return
+		}
+	}
+	if heirs := p.heirs(now); heirs != 0 {
+		p.Log.Warn("handing over, as this server's machine is starved", "share", p.Withheld())
+		p.ownGait.yieldedUntil = now + yieldEvery
+		p.resign(now, heirs)
+	}
+}

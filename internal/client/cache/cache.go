@@ -98,6 +98,13 @@ func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	return surrender
 }
 
+// Epoch returns that of the primary that the cache deals with, or zero.
+func (c *Cache) Epoch() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.epoch
+}
+
 // say returns the message that is to be sent next.
 func (c *Cache) say() *wire.LeaseRequest {
 	if c.outbox == nil {

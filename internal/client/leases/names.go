@@ -16,7 +16,7 @@ import (
 
 const (
 	holdIdle     = 5 * time.Second // a hold that is not used for this long is ended
-	holdAskEvery = 2 * time.Second // after one has been refused or ended
+	holdAskEvery = 2 * time.Second // after one has been refused or ended, under the same primary
 	maxFilling   = 4096            // directories that are tracked at once
 )
 
@@ -30,13 +30,17 @@ type names struct {
 }
 
 // A filling is a directory in which this client has lately made files.
-type filling struct{ used, nextAsk time.Time }
+type filling struct {
+	used, nextAsk time.Time
+	epoch         uint64 // of the primary that nextAsk spares. A new one's holds were ended by no other client
+}
 
 // A hold is a lease of the scope NewNames, on one directory and for one caller.
 type hold struct {
 	*lease
 	takenNames
 	names   *names
+	epoch   uint64        // in which it was asked for
 	advance cache.Advance // until the creation that asks for the hold has its outcome
 	// examples are the attributes that servers have given to new files. So the rules for
 	// owners, modes and default ACLs need no copy here.
@@ -57,7 +61,7 @@ func (h *hold) ended() {
 	n := h.names
 	n.uncoverAll(h)
 	delete(n.holds, h.dir.GetIno())
-	n.filling[h.dir.GetIno()] = &filling{used: h.used, nextAsk: n.now().Add(holdAskEvery)}
+	n.filling[h.dir.GetIno()] = &filling{used: h.used, nextAsk: n.now().Add(holdAskEvery), epoch: h.epoch}
 }
 
 // answersFor reports whether the hold may be used just now, for a caller. A nil hold may not.
@@ -91,7 +95,7 @@ func (n *names) consider(session Session, caller *wire.Caller, create *wire.Crea
 	if !n.isWorthAsking(session, dir) {
 		return nil, false
 	}
-	h = &hold{names: n, takenNames: newTakenNames(create.Dir), examples: map[permissions]*wire.Attr{}}
+	h = &hold{names: n, epoch: n.cache.Epoch(), takenNames: newTakenNames(create.Dir), examples: map[permissions]*wire.Attr{}}
 	h.complete, h.advance = true, n.cache.Expect(wire.HoldSubjects(dir))
 	h.lease, n.holds[dir] = n.begin(h, session, caller), h
 	h.errands++ // the creation
@@ -121,7 +125,7 @@ func (n *names) isWorthAsking(session Session, dir uint64) bool {
 		return session.Numbered(dir)
 	}
 	f.used = now
-	return !now.Before(f.nextAsk)
+	return !now.Before(f.nextAsk) || f.epoch != n.cache.Epoch()
 }
 
 // created takes the outcome of a creation for which consider returned a hold.

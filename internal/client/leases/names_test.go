@@ -59,3 +59,22 @@ func TestOnlyAWholeListingOfThePresentHoldShowsNamesAsFree(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldIsAskedForAgainAtOnceOnlyOfANewPrimary(t *testing.T) {
+	w := newWorld(t, NewNames)
+	dir := &wire.Ref{Ino: w.mount.NewIno()}
+	create := func() (*hold, bool) {
+		return w.names.consider(w.mount, nil, &wire.Create{Dir: dir, Name: []byte("file"), Ino: w.mount.NewIno()}, slices.Values([]*wire.Request{}))
+	}
+	for range 2 {
+		h, asks := create()
+		if !asks {
+			t.Fatalf("no hold is asked for in epoch %d", w.cache.Epoch())
+		}
+		h.ended()
+		if _, asks := create(); asks {
+			t.Fatal("the same primary is asked again at once")
+		}
+		w.elect()
+	}
+}

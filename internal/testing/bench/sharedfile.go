@@ -47,6 +47,10 @@ func (s SharedFile) Run(ctx context.Context) (*Course, error) {
 		return nil, fmt.Errorf("%s with seed %d: %w", c.Title, s.Seed, err)
 	}
 	c.figure("ranks' MB/s", float64(s.offset(records))/1e6/ended.Sub(began).Seconds())
+	calls := summarize(ranks.workers)
+	c.figure("a record's write, p50, ms", calls["write"].P50)
+	c.figure("a record's write, p99, ms", calls["write"].P99)
+	c.figure("the slowest close, ms", calls["close"].Max)
 	_, alone := bystander.between(quiet, began)
 	_, beside := bystander.between(began, ended)
 	before, after := float64(alone.Count)/began.Sub(quiet).Seconds(), float64(beside.Count)/ended.Sub(began).Seconds()
@@ -65,6 +69,7 @@ func (s SharedFile) Run(ctx context.Context) (*Course, error) {
 func (s SharedFile) loads() (ranks, bystander *load, err error) {
 	o, last := s.Options, len(s.On)-1
 	o.On, o.Workers, o.Dirs = s.On[:last], last, 1
+	o.Size = 2 * s.Size // so that a worker's buffer holds the longest record, and writes it in one call
 	if ranks, err = newLoad(o, 0, 0); err != nil {
 		return nil, nil, err
 	}
@@ -100,9 +105,10 @@ func (s SharedFile) write(ctx context.Context, ranks *load, records int) error {
 			}
 			for record := rank; record < records && err == nil; record += len(ranks.workers) {
 				if err = sleep(ctx, time.Until(dueAt(start, record, s.Rate))); err == nil {
-					err = w.fillAt(fd, s.offset(record), s.offset(record+1))
+					err = w.timed("write", func() error { return w.fillAt(fd, s.offset(record), s.offset(record+1)) })
 				}
 			}
+			defer w.since("close", time.Now())
 			return cmp.Or(err, syscall.Close(fd))
 		})
 	}

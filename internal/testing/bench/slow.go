@@ -36,10 +36,13 @@ func (s SlowNode) Run(ctx context.Context) (*Course, error) {
 	if err := cmp.Or(warm.job(ctx, time.Now(), warmFor), c.verify(ctx, warm)); err != nil {
 		return nil, err
 	}
-	if err := s.measure(ctx, c, "healthy", healthy); err != nil {
-		return nil, err
+	stopRecording := record(ctx, s.Gauge) // apart from the jobs, as a reading waits for a dead primary
+	failed := s.measure(ctx, c, "healthy", healthy)
+	c.failovers("healthy", stopRecording())
+	if failed != nil {
+		return nil, failed
 	}
-	stopRecording := record(ctx, s.Gauge)
+	stopRecording = record(ctx, s.Gauge)
 	err := s.Slow(ctx)
 	if err == nil {
 		err = sleep(ctx, s.After)
@@ -47,11 +50,16 @@ func (s SlowNode) Run(ctx context.Context) (*Course, error) {
 	if err == nil {
 		err = s.measure(ctx, c, "slow", slow)
 	}
-	readings := stopRecording()
-	if i := slices.IndexFunc(readings, func(r stamped) bool { return r.Epoch > readings[0].Epoch }); i >= 0 {
-		c.figure("another server leads after, s", readings[i].at.Sub(readings[0].at).Seconds())
-	}
+	c.failovers("slow", stopRecording())
 	return c, cmp.Or(err, s.Mend(context.WithoutCancel(ctx)))
+}
+
+func (c *Course) failovers(name string, readings []stamped) {
+	first := readings[0]
+	c.figure(name+": failovers", float64(max(readings[len(readings)-1].Epoch, first.Epoch)-first.Epoch))
+	if i := slices.IndexFunc(readings, func(r stamped) bool { return r.Epoch > first.Epoch }); i >= 0 {
+		c.figure(name+": another server leads after, s", readings[i].at.Sub(first.at).Seconds())
+	}
 }
 
 // job saves the files that fall due in a span of time, however long that takes.
@@ -86,7 +94,7 @@ func (l *load) longestPause(last time.Time) (longest time.Duration) {
 }
 
 func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) error {
-	before, start := s.Gauge(ctx), time.Now()
+	start := time.Now()
 	if err := l.job(ctx, start, s.Limit); err != nil {
 		return err
 	}
@@ -105,7 +113,6 @@ func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) 
 	c.Series = append(c.Series, bySecond)
 	c.figure(name+": p99 of the first second, ms", bySecond.Points[0][1])
 	c.figure(name+": p99 of the worst second, ms", worst)
-	c.figure(name+": failovers", float64(max(s.Gauge(ctx).Epoch, before.Epoch)-before.Epoch))
 	began := time.Now()
 	err := c.verify(ctx, l)
 	c.figure(name+": reading back, s", time.Since(began).Seconds())

@@ -317,3 +317,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [441. Five attempts at the mount](441-five-attempts-at-the-mount.md). Each cured its own test, and broke another promise or only moved the bug.
 - [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
+- [455. Nobody waits for one slow machine](455-slow-machines.md). What was measured, what is met, and what is next.
+- [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
+- [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
+- [458. Starved servers](458-starved-servers.md).

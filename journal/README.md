@@ -342,3 +342,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
 - [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
 - [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.
+- [455. Nobody waits for one slow machine](455-slow-machines.md). What was measured, what is met, and what is next.
+- [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
+- [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
+- [458. Starved servers](458-starved-servers.md).

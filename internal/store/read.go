@@ -50,8 +50,9 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 	return s.inPieces(ctx, peer, req, func(offset int64, n int) error {
 		data := room(n)
 		defer data.Free()
+		start := s.gauges.reads.Begin()
 		checksum, err := r.FillSummed(data.ReadOnlyData(), offset)
-		if err != nil {
+		if s.gauges.reads.End(start); err != nil {
 			return err
 		}
 		return send(data, checksum)

@@ -94,6 +94,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
 		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: milestone, HeldBack: cmp.Or(transport.HeldBack(), s.heldBack.Recent()),
+		Times: s.times(),
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())

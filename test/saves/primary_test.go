@@ -1,4 +1,3 @@
-// Package saves tests and times many small saves on whole grids.
 package saves
 
 import (
@@ -24,8 +23,6 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
-
-func TestMain(m *testing.M) { gridtest.Main(m) }
 
 var (
 	clients = flag.Int("clients", 24, "how many clients BenchmarkThePrimary has")

@@ -1,4 +1,3 @@
-// Package uploads tests how contents reach the stores of a whole grid, and come back.
 package uploads
 
 import (
@@ -14,8 +13,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
-
-func TestMain(m *testing.M) { gridtest.Main(m) }
 
 func noise(seed byte, size int64) []byte {
 	data := make([]byte, size)

@@ -222,7 +222,10 @@ func (x index) remove(s wire.Subject, id holderID) {
 }
 
 func (x index) holdersOf(s wire.Subject) []holderID {
-	ids := slices.Sorted(maps.Keys(x.others[s]))
+	var ids []holderID
+	if others := x.others[s]; len(others) > 0 { // sorting even none allocates, and every save asks
+		ids = slices.Sorted(maps.Keys(others))
+	}
 	if id := x.first[s]; id != 0 {
 		ids = append(ids, id)
 	}

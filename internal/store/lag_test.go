@@ -69,8 +69,9 @@ func TestADeclinedPutIsNotForwardedAndOneWithNoPatienceIsNeverDeclined(t *testin
 func TestAStoreForwardsPastAQueueOnlyIfTheClientLetsIt(t *testing.T) {
 	r := newRig(t, 0, 1, 1)
 	r.clog(1)
-	for anyForward, want := range map[bool]uint32{true: 2, false: 1} {
-		data := random(small)
+	// In the other order, the slow store's time would be the only one known, and so the typical one.
+	for i, anyForward := range []bool{true, false} {
+		data, want := random(small), []uint32{2, 1}[i]
 		placed := r.ask(0, &wire.UploadHeader{Forward: new(uint32(1)), AnyForward: anyForward}, data).GetForwarded()
 		if placed.GetStore() != want || placed.GetReceipt().GetCopy().GetStore() != want {
 			t.Fatalf("with any_forward %v, the second hop gave %v", anyForward, placed)

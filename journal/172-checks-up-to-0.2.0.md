@@ -171,7 +171,7 @@ Seeds 9001 to 9003 reached all 49 episodes. **The load and the older stories pas
   It is unchanged, since an exception for just this race also excused four reads in each of two runs on 0f0cbb5, which may have been [true bugs](bugs/L7-the-kernels-size-and-pages.md).
 - PR80 needs a modified client, so seven tests of [test/attack](../test/attack) were run instead, on eeeba3c3, and passed. They share code with twinfs.
 - Not checked from 6f4be6eb on: the story of ten minutes; the limits of PR81; the cost of PR15; PR13 and PR14 at scale; upgrades (PR36); MPI and HDF5 (PR55);
-  `node replace` (PR87); cuts of over a minute (PR51); power cuts; and [the open bugs](../README.md#known-issues), at which nothing here is aimed.
+  `node replace` (PR87); cuts of over a minute (PR51); power cuts; and [the open bugs](../docs/known-issues.md), at which nothing here is aimed.
 
 ### After the fourth fixes
 
@@ -217,7 +217,7 @@ Others who wrote none of the code repeated it once more, on the same machine.
 The last two runs held, but nothing had been done about PR25, PR45 or X1222, which depend on timing. Their loads were short, and the story of ten minutes was not run.
 
 **There has been no clean pass by the testers.** In every round, those who read the code found new losses and wrong answers, also in the fixes that they had just been given.
-[The README](../README.md#known-issues) lists what is left.
+[The README](../docs/known-issues.md) lists what is left.
 
 ## The audit
 

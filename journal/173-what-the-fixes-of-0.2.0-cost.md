@@ -4,7 +4,7 @@
 the last fixes took flat-out saves from 16,429 a second (0f0cbb5) to 9,760, and from 11,207 to 4,754 in shared directories.
 
 A review found 119 defects, and attacks on their fixes found more. [The journal](bugs/README.md) has each by its ID, with its cause, test and cost.
-[The known issues](../README.md#known-issues) lists those that are still open.
+[The known issues](../docs/known-issues.md) lists those that are still open.
 
 **Fixed: loss**
 - `close`, `fsync` and `msync` vouch for the whole file, whoever wrote it, and no error ends in success (S10, S6, F4, F3, F12, F7). Dropped bytes are reported by the next `fsync`, as in Linux (F2, X20, X22, X23, X140, X143). Bytes that are read into a mapping are kept (F11).

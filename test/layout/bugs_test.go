@@ -9,12 +9,9 @@ import (
 	"testing"
 )
 
-func knownIssues(t *testing.T) string {
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	return issues
-}
+func knownIssues(t *testing.T) string { return read(t, "docs/known-issues.md") }
 
-// Each of the README's known issues starts with the IDs of its bugs, in bold.
+// Each of the known issues starts with the IDs of its bugs, in bold.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	marked, listed := map[string]bool{}, map[string]bool{}
 	mark := regexp.MustCompile(`knownbug\.Open\(t, "(\w+)"\)`)
@@ -34,7 +31,7 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("the README lists\n%v\nbut the tests that are marked with knownbug.Open show\n%v",
+		t.Errorf("the known issues list\n%v\nbut the tests that are marked with knownbug.Open show\n%v",
 			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }

@@ -1,7 +1,7 @@
 // Package knownbug marks the tests that are expected to fail, because the bug that they show is still open.
 //
 // Such a test asserts the right behaviour, and its name starts with the bug's ID, as in TestS10.
-// The README lists each open bug under "Known issues". Whoever fixes one removes the mark and that line.
+// docs/known-issues.md lists each open bug. Whoever fixes one removes the mark and that line.
 package knownbug
 
 import (

@@ -45,9 +45,7 @@ func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, er
 			job.workers.Leaf(ctx, &moved, 1, func() { spared.CompareAndSwap(false, !job.during(ctx, stays)) })
 		}
 	}
-	if moved.Wait(); spared.Load() && job.unbounded {
-		fail(wire.Errorf(wire.NotSupported, "files that were moved away keep their versions until the grid's upgrade is finished; the rest are discarded"))
-	} else if spared.Load() {
+	if moved.Wait(); spared.Load() {
 		fail(wire.Errorf(wire.NotSupported, "a file that was moved away keeps its versions, as it has older ones from elsewhere; "+
 			"the rest are discarded, and you can discard those by its present path"))
 	}
@@ -62,9 +60,8 @@ type discarding struct {
 	files   atomic.Int64
 	seen    sync.Map // of inode numbers: the files that have been counted, and the directories that have been entered
 
-	mu        sync.Mutex
-	moved     map[uint64][]*wire.HistoryEntry // the former entries of each file that has gone on to another name
-	unbounded bool                            // a discard would end such a file's later versions too
+	mu    sync.Mutex
+	moved map[uint64][]*wire.HistoryEntry // the former entries of each file that has gone on to another name
 }
 
 // during discards the versions that ended while a file had one of some names. Only the oldest can go, so it reports whether that was all.
@@ -74,7 +71,7 @@ func (j *discarding) during(ctx context.Context, stays []*wire.HistoryEntry) (al
 		return slices.ContainsFunc(stays, func(e *wire.HistoryEntry) bool { return e.From < v.Until && v.Until <= e.Until })
 	}
 	var through int64
-	for ; len(versions) > 0 && isHere(versions[0]) && !j.unbounded; versions = versions[1:] {
+	for ; len(versions) > 0 && isHere(versions[0]); versions = versions[1:] {
 		through = versions[0].Until
 	}
 	if through != 0 {
@@ -138,7 +135,7 @@ func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
 		case deletedHere || len(e.Versions) == 0:
 		case e.Until != 0:
 			j.mu.Lock()
-			j.moved[e.Attr.Ino], j.unbounded = append(j.moved[e.Attr.Ino], e), j.unbounded || !past.BoundsDiscards
+			j.moved[e.Attr.Ino] = append(j.moved[e.Attr.Ino], e)
 			j.mu.Unlock()
 		default:
 			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.versions(ctx, e.Attr.Ref(), 0)) })

@@ -168,9 +168,6 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 				short, err = err, nil
 			}
 		}
-		for _, moved := range reply.GetRestored().GetMoved() {
-			r.note(string(moved), errors.New("the servers have yet to be upgraded"))
-		}
 	}
 	r.done.Changed += int64(sum.GetChanged())
 	r.done.Left += int64(sum.GetLeft())

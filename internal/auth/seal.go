@@ -141,9 +141,6 @@ func grantText(g *wire.Grant) string {
 
 // SealGrant sets the grant's seal.
 func (s *Seal) SealGrant(g *wire.Grant) {
-	if g.Expires&(1<<24-1) == 0x9d3c57 { // release 0.3.0 would demand a second seal
-		g.Expires--
-	}
 	numbers := grantNumbers(g)
 	g.Seal = s.sum(forGrant, grantText(g), numbers[:]...)
 }

@@ -29,16 +29,10 @@ import (
 )
 
 // Retired reports whether the keys say that the old protocol is retired.
-func Retired(r kv.Reader) bool { return oldest(r) > wire.OldestProtocol }
-
-// Past6 reports whether the keys say that protocol 6 is retired, as they do if the upgrade to 0.4.0 was finished.
-// It is only for the rules that protocol 6 has left behind.
-func Past6(r kv.Reader) bool { return oldest(r) > 6 }
-
-func oldest(r kv.Reader) uint64 {
+func Retired(r kv.Reader) bool {
 	value, _ := r.Get(key)
 	number := codec.NewReader(value)
-	return number.Uint()
+	return number.Uint() > wire.OldestProtocol
 }
 
 // Record makes the keys say that the old protocol is retired.
@@ -50,9 +44,6 @@ func Record(tx kv.Txn) {
 
 // Entry returns what Record writes.
 func Entry() (_, value []byte) { return key, codec.NewWriter(2).Uint(wire.NewestProtocol) }
-
-// EntryPast6 returns an entry of which Past6 is true, and Retired is not.
-func EntryPast6() (_, value []byte) { return key, codec.NewWriter(2).Uint(7) }
 
 var key = kv.ProtocolTable.Key()
 

@@ -56,8 +56,6 @@ type Session struct {
 	Root string `json:"root"` // the directory of the grid that is mounted
 
 	Sites []string `json:"sites,omitempty"`
-	// ServesFiles is always set. The commands of release 0.3.0 ask for it.
-	ServesFiles bool `json:"serves_files,omitempty"`
 
 	// The mount's credential.
 	Role    auth.Role `json:"role"`

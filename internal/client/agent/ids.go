@@ -69,10 +69,7 @@ func (c *Client) LocalGID(grid uint32) (uint32, bool) { return c.translate("loca
 
 // ShownOwner returns the number that a stat on the mount gives for one of the grid's, which may be a stand-in. The kind is "user" or "group".
 func (c *Client) ShownOwner(kind string, grid int) (int, error) {
-	shown, found := c.translate("local-"+kind[:1]+"id", uint32(grid)) // a mount of release 0.3.0 answers only this
-	if !found {
-		shown, found = c.translate("shown-"+kind, uint32(grid))
-	}
+	shown, found := c.translate("shown-"+kind, uint32(grid))
 	if !found {
 		return 0, fmt.Errorf("the mount on %s does not say how it shows the %s %d; mount it again", c.Mount.Dir, kind, grid)
 	}

@@ -141,7 +141,7 @@ func (s *Server) session(w http.ResponseWriter, r *http.Request) {
 		refusal = err.Error()
 	}
 	json.NewEncoder(w).Encode(Session{
-		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid, Sites: s.o.Dialer.Grid.Sites[:], ServesFiles: true,
+		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid, Sites: s.o.Dialer.Grid.Sites[:],
 		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(), Refusal: refusal,
 	})
 }

@@ -42,10 +42,6 @@ func (c *primaryClock) note(reply *wire.Reply, asked, answered time.Time) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if leased.Now == 0 { // the primary is of protocol 5, and would not keep a time
-		c.read = time.Time{}
-		return
-	}
 	earliest, latest := leased.Now, leased.Now+int64(answered.Sub(asked))
 	if !c.read.IsZero() {
 		passed := int64(answered.Sub(c.read))

@@ -37,8 +37,6 @@ type Directory struct {
 	Trash   bool
 	Partial bool // it is deleted, and some of its files may not have been kept
 	Stale   bool
-
-	BoundsDiscards bool // as in wire.HistoryPage
 }
 
 // Read fetches the entries that had not ended by a time: all, or those of one name.
@@ -55,7 +53,7 @@ func readUntil(ctx context.Context, ask Ask, query *wire.HistoryQuery, enough fu
 		}
 		page := reply.History
 		d.Entries, d.Since, d.Trash, d.Stale = append(d.Entries, page.GetEntries()...), page.GetSince(), page.GetTrash(), d.Stale || reply.Stale
-		d.Partial, d.BoundsDiscards = page.GetPartial(), page.GetBoundsDiscards()
+		d.Partial = page.GetPartial()
 		if len(page.GetNext()) == 0 || enough(d) {
 			return d, nil
 		}

@@ -21,10 +21,9 @@ type changes struct {
 	last     uint64 // the highest id given out
 	lowWater uint64 // the lowest id that is pending and not set aside, or last+1
 	// setAside has, in order, the pending ids that lowWater has passed. Requests share it, so it is replaced and never changed.
-	setAside    []uint64
-	maySetAside func() bool // no primary of the last release can be met; nil for never
-	pending     map[uint64]*Call
-	unsent      []*Call // those of pending that are on no stream
+	setAside []uint64
+	pending  map[uint64]*Call
+	unsent   []*Call // those of pending that are on no stream
 	// copying is when a primary last said that one of them waits for a copy. Others may be waiting behind it.
 	copying time.Time
 
@@ -44,7 +43,7 @@ func (q *changes) retire(c *Call) {
 		if q.pending[q.lowWater] == nil {
 			continue
 		}
-		if c.id < q.lowWater+wire.MaxOutcomes/2 || len(q.setAside) == wire.MaxSetAside || q.maySetAside == nil || !q.maySetAside() {
+		if c.id < q.lowWater+wire.MaxOutcomes/2 || len(q.setAside) == wire.MaxSetAside {
 			return
 		}
 		q.setAside = append(slices.Clip(q.setAside), q.lowWater)

@@ -120,7 +120,7 @@ func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {
 		wake:        wait.NewNotifier(),
 		servers:     newServerSet(conns, time.Now()),
 		sessions:    sessions{log: o.Log, runningLow: wait.NewNotifier(), secrets: map[uint64]uint64{}},
-		changes:     changes{pending: map[uint64]*Call{}, lowWater: 1, maySetAside: o.retired},
+		changes:     changes{pending: map[uint64]*Call{}, lowWater: 1},
 	}
 	d.sites.Store(uint32(wire.BothSites))
 	return d

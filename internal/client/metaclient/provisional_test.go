@@ -84,7 +84,7 @@ func TestX3112ManyChangesThatWaitHoldUpNoOther(t *testing.T) {
 }
 
 func wantNoneHeldUpBy(t *testing.T, slowChanges int) {
-	scripted(t, Options{retired: func() bool { return true }}, func(t *testing.T, g *grid, r *Router) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.warmUp(t, r)
 		g.set(func() { g.servers[north1].mute = true })
 		var slow []*Call

@@ -78,7 +78,6 @@ type Options struct {
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
-	retired     func() bool   // protocol 6 is
 	reissueTime time.Duration // what a connection may take beyond redialledAfter
 }
 
@@ -112,7 +111,6 @@ func New(o Options) *Router {
 		// A server that has restarted may refuse the certificate. It must then be replaced, and the server dialled again.
 		o.reissueTime = 2 * redialledAfter
 	}
-	o.retired = func() bool { return true }
 	r := start(o, conns)
 	r.relays = relays
 	return r

@@ -325,7 +325,7 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 	p, log := &v.peers[to], v.settled()
 	g := &wire.Gossip{
 		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
-		Recovering: v.Abstains(now), Blank: v.Blank(), KeepsBlank: true, Forcing: v.forcing,
+		Recovering: v.Abstains(now), Blank: v.Blank(), Forcing: v.forcing,
 		Term: log.term, LastEntry: log.last(), BaseIndex: log.base.Index, Saving: v.saving(),
 		Asks: v.ownLease.epoch, Promised: v.Promised(now),
 		Released: v.ownLease.released, Successors: uint32(v.ownLease.successors),

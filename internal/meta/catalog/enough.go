@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -102,7 +101,7 @@ func (f *file) doubledAt(b *Blob) (sites wire.Sites) {
 // would seem to lack nothing as soon as the other site has one, and repair would never look at it again.
 func (f *file) loseCopy(b *Blob, i int) {
 	f.change(b, func() {
-		b.thinned = b.thinned || b.copiesAt(b.Copies[i].Site) > 1 && gate.Past6(f.r)
+		b.thinned = b.thinned || b.copiesAt(b.Copies[i].Site) > 1
 		b.Copies = slices.Delete(b.Copies, i, i+1)
 	})
 }

@@ -12,7 +12,7 @@ import (
 // setRetired says whether protocol 7 is. A real grid never goes back, but a test may.
 func (w *world) setRetired(retired bool) {
 	w.update(func(tx kv.Txn) error {
-		if tx.Put(gate.EntryPast6()); retired {
+		if tx.Delete(kv.ProtocolTable.Key()); retired {
 			gate.Record(tx)
 		}
 		return nil

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -177,7 +176,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 	}
 	given := &wire.Delegation{
 		Principal:    &wire.Principal{Uid: c.who.UID, Gid: c.who.GID, Groups: c.who.Groups, GroupsLeftOut: c.who.GroupsLeftOut},
-		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, PastProtocol5: true, Retired: gate.Past6(c.r),
+		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, Retired: true,
 	}
 	c.reply.Delegation, c.delegation = given, op.Id
 	if c.rests == nil || !c.env.leases.inUse || c.who.Anonymous || begins && count >= maxDelegations {

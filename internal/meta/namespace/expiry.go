@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/ages"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -9,9 +8,7 @@ import (
 
 // NoteTime is for a primary's first record, and is then due now and again. It takes a reading of the steady clock.
 func NoteTime(tx kv.Txn, clock uint64, now int64) {
-	if gate.Past6(tx) {
-		ages.Turn(tx, clock, now)
-	}
+	ages.Turn(tx, clock, now)
 	snapshots.BeginPause(tx, now)
 }
 

@@ -3,7 +3,6 @@ package namespace
 import (
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
@@ -30,7 +29,7 @@ func (n *inode) guarding() guarding {
 }
 
 // countExposure is for an inode that is being stored.
-func (n *inode) countExposure(r kv.Reader) {
+func (n *inode) countExposure() {
 	was := n.guarded
 	if n.guarded = n.guarding(); was.mode == 0 || n.imaging.stamp == 0 {
 		return
@@ -39,17 +38,17 @@ func (n *inode) countExposure(r kv.Reader) {
 	if n.isDir() {
 		lets = mayExec
 	}
-	if (was.moved || !n.givesNoMore(&inode{mode: was.mode, uid: was.uid, gid: was.gid, access: was.access}, lets)) && gate.Past6(r) {
+	if was.moved || !n.givesNoMore(&inode{mode: was.mode, uid: was.uid, gid: was.gid, access: was.access}, lets) {
 		n.exposures++
 	}
 }
 
-// countedKey has the number of the first snapshot that was taken with protocol 6 retired.
+// countedKey has the number of the first snapshot that was taken while exposures were counted, which began in release 0.4.0.
 var countedKey = kv.ExposuresTable.Key()
 
 func noteCounted(tx kv.Txn, snapshot uint64) error {
 	first, err := loadNumber(tx, countedKey)
-	if first == 0 && err == nil && gate.Past6(tx) {
+	if first == 0 && err == nil {
 		storeNumber(tx, countedKey, snapshot)
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -49,8 +48,7 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 			return err
 		}
 	}
-	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir)}
-	c.reply.History.BoundsDiscards = gate.Past6(c.r)
+	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir), BoundsDiscards: true}
 	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0), c.arrivalOf(dir, 0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.

@@ -296,7 +296,7 @@ func (n *inode) store(tx *quota.Txn) {
 	}
 	n.preserve(tx)
 	n.restamp(tx)
-	n.countExposure(tx)
+	n.countExposure()
 	if n.contents.Generation > 0 {
 		kv.PutInode(tx, inodeKey(n.ino), n.encode())
 	} else { // it has no head, and a Shadow could not read the key of a new inode

@@ -3,7 +3,6 @@ package namespace
 import (
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
@@ -29,7 +28,7 @@ func loadMoved(r kv.Reader, parted uint64) (dirs []uint64) {
 
 // NoteAltered has the marks follow a change of names or attributes that a site which is away may not know.
 func (v *Vouched) NoteAltered(tx kv.Txn, env catalog.Env) error {
-	if env.Parted != 0 && len(v.moved) > 0 && gate.Past6(tx) {
+	if env.Parted != 0 && len(v.moved) > 0 {
 		if dirs := loadMoved(tx, env.Parted); len(dirs) < maxMoved {
 			w := codec.NewWriter(8 * len(dirs)).Uint(env.Parted)
 			for _, dir := range slices.Compact(slices.Sorted(slices.Values(append(dirs, v.moved...)))) {

@@ -3,7 +3,6 @@ package namespace
 import (
 	"cmp"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,7 +24,7 @@ func (c *call) remove(op *wire.Remove) error {
 		return err
 	}
 	c.tx.Lenient = true
-	p.file.committed = op.Commits == p.file.ino && gate.Past6(c.r)
+	p.file.committed = op.Commits == p.file.ino
 	return c.unlink(p, op.Recoverable)
 }
 

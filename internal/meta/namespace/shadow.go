@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
@@ -50,12 +49,7 @@ type shadowInode struct {
 
 // NewShadow returns an empty one, for a delegation that has just begun.
 func NewShadow(given *wire.Delegation) *Shadow {
-	s := &Shadow{ownSignature: given.OwnSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
-	if given.Retired {
-		key, value := gate.EntryPast6()
-		s.set(string(key), value)
-	}
-	return s
+	return &Shadow{ownSignature: given.OwnSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
 }
 
 // Size estimates its memory, in bytes.

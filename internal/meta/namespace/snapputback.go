@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -195,7 +194,7 @@ func (r *restoration) mayCopy(at site, p place, then *inode) error {
 // mayCopyFor reports whether the project's owner may bring a member's file back as that member's, if its bytes prove to be the old ones.
 func (r *restoration) mayCopyFor(at site, p place, then *inode) bool {
 	closed := p.file != nil && p.file.ino == then.ino && !p.file.hasRightsOf(then)
-	return r.forAll && !r.owns(then) && !closed && at.searched && at.reached && r.permits(then, mayRead) && gate.Past6(r.r)
+	return r.forAll && !r.owns(then) && !closed && at.searched && at.reached && r.permits(then, mayRead)
 }
 
 // reuse gives the old inode its name, contents and attributes. Whoever may write another's file may restore its contents.
@@ -251,7 +250,7 @@ func (r *restoration) makeAnew(at site, p place, old, then *inode) error {
 	n := &inode{
 		ino: r.op.Inos[r.numbered], mode: then.mode, ctime: r.now, project: p.dir.project, stamps: r.newStamps(),
 		target: then.target, rdev: then.rdev, choice: (then.choice | old.choice) & choseStrict,
-		forAnother: !r.owns(then) && gate.Past6(r.r),
+		forAnother: !r.owns(then),
 	}
 	r.numbered++
 	if err := r.checkUnused(n.ino); err != nil {

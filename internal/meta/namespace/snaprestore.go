@@ -107,7 +107,7 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 		if r.totals, finished, r.resume, err = decodeProgress(value); err != nil {
 			return err
 		}
-		r.totals.Moved, r.totals.Copies, r.before = nil, nil, r.totals.Changed+r.totals.Left
+		r.totals.Copies, r.before = nil, r.totals.Changed+r.totals.Left
 	}
 	if !finished {
 		err = r.run(op.Names, r.restoreTree)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -46,7 +45,7 @@ func loadUnseen(r kv.Reader, uid uint32) (spans unseenSpans) {
 
 // holdIfUnseen is for a file that is being destroyed, and kept. The part at stake has existed since the given time.
 func (c *call) holdIfUnseen(n *inode, since int64) error {
-	if !c.misled || c.shadow != nil || !gate.Past6(c.r) {
+	if !c.misled || c.shadow != nil {
 		return nil
 	}
 	// While an absence lasts, scratch files could fill the site that is left.

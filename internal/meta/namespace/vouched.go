@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -46,8 +45,7 @@ func (env *Env) report(v Vouched) {
 
 // vouchForWrites goes by the inodes that the change wrote, so that no rule can forget to say.
 func (c *call) vouchForWrites(before kv.Reader, req *wire.Request, o *outcome) error {
-	// Nobody is told of a save in the background. But a client of the last release takes its answer for a confirmation.
-	if req.GetSave().GetBackground() && gate.Past6(c.r) {
+	if req.GetSave().GetBackground() { // nobody is told of it
 		return nil
 	}
 	v := &c.claims.vouched
@@ -109,7 +107,7 @@ func (c *call) rememberVouched(o *outcome) {
 		o.show |= vouchesForProject
 	case len(v.Files) == 1 && v.Files[0] == o.ino && o.show&showAttr != 0:
 		o.show |= vouchesForFile
-	case len(v.Files) > 0 && gate.Past6(c.r):
+	case len(v.Files) > 0:
 		o.show, o.vouched = o.show|vouchesForList, v.Files
 	}
 }
@@ -123,7 +121,7 @@ func (c *call) vouchAgain(o outcome, req *wire.Request) {
 		}
 	}
 	files := o.vouched
-	if o.show&vouchesForFile != 0 || len(wire.SaveIn(req).GetEdits()) > 0 && !gate.Past6(c.r) { // the last release does not say
+	if o.show&vouchesForFile != 0 {
 		files = []uint64{o.ino}
 	}
 	for _, ino := range files {

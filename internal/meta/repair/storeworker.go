@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -236,9 +235,7 @@ func (k *storeWorker) keepBookmark(ctx context.Context) (err error) {
 	case a.after != a.bookmark && !a.hurry && (a.pages >= pagesPerBookmark || a.after == 0):
 		after := a.after
 		err = k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-			if gate.Past6(tx) {
-				tx.Put(key, codec.NewWriter(10).Uint(after))
-			}
+			tx.Put(key, codec.NewWriter(10).Uint(after))
 			return nil
 		})
 		k.note(ctx, "recording an audit's place", err)

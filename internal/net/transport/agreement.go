@@ -26,7 +26,7 @@ func orderOffers(order string) []string {
 	return []string{fmt.Sprintf("%s%08x", orderOffer, wire.Checksum(0, []byte(order))), orderDiffers}
 }
 
-// choose returns the offer that a server takes. Release 0.3.0 offers no order.
+// choose returns the offer that a server takes.
 func (h *handshaker) choose(offers []string) string {
 	own := orderOffers(h.order)
 	if own != nil && slices.ContainsFunc(offers, func(offer string) bool { return strings.HasPrefix(offer, orderOffer) && offer != own[0] }) {

@@ -93,12 +93,11 @@ func (x *Delegate) GetOnlyChosen() bool {
 
 type Delegation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`                                 // whom the caller acts as
-	OwnSignature  uint64                 `protobuf:"fixed64,2,opt,name=own_signature,json=ownSignature,proto3" json:"own_signature,omitempty"`     // as in a Ref, for every inode that the session numbers
-	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`                                            // the primary's clock
-	Dirs          []*DelegatedDir        `protobuf:"bytes,4,rep,name=dirs,proto3" json:"dirs,omitempty"`                                           // one for each that was asked for
-	PastProtocol5 bool                   `protobuf:"varint,130,opt,name=past_protocol5,json=pastProtocol5,proto3" json:"past_protocol5,omitempty"` // always set: without it, a client of protocol 6 keeps the rules of 5
-	Retired       bool                   `protobuf:"varint,131,opt,name=retired,proto3" json:"retired,omitempty"`                                  // the old protocol is; see package gate
+	Principal     *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`                             // whom the caller acts as
+	OwnSignature  uint64                 `protobuf:"fixed64,2,opt,name=own_signature,json=ownSignature,proto3" json:"own_signature,omitempty"` // as in a Ref, for every inode that the session numbers
+	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`                                        // the primary's clock
+	Dirs          []*DelegatedDir        `protobuf:"bytes,4,rep,name=dirs,proto3" json:"dirs,omitempty"`                                       // one for each that was asked for
+	Retired       bool                   `protobuf:"varint,131,opt,name=retired,proto3" json:"retired,omitempty"`                              // always set: without it, a client of protocol 7 keeps the rules of 6
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,13 +158,6 @@ func (x *Delegation) GetDirs() []*DelegatedDir {
 		return x.Dirs
 	}
 	return nil
-}
-
-func (x *Delegation) GetPastProtocol5() bool {
-	if x != nil {
-		return x.PastProtocol5
-	}
-	return false
 }
 
 func (x *Delegation) GetRetired() bool {
@@ -631,15 +623,14 @@ const file_delegation_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\"\n" +
 	"\x04dirs\x18\x03 \x03(\v2\x0e.twinfs.v1.RefR\x04dirs\x12\x1f\n" +
 	"\vonly_chosen\x18\x04 \x01(\bR\n" +
-	"onlyChosen\"\xe7\x01\n" +
+	"onlyChosen\"\xc7\x01\n" +
 	"\n" +
 	"Delegation\x122\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x14.twinfs.v1.PrincipalR\tprincipal\x12#\n" +
 	"\rown_signature\x18\x02 \x01(\x06R\fownSignature\x12\x10\n" +
 	"\x03now\x18\x03 \x01(\x03R\x03now\x12+\n" +
-	"\x04dirs\x18\x04 \x03(\v2\x17.twinfs.v1.DelegatedDirR\x04dirs\x12&\n" +
-	"\x0epast_protocol5\x18\x82\x01 \x01(\bR\rpastProtocol5\x12\x19\n" +
-	"\aretired\x18\x83\x01 \x01(\bR\aretired\"o\n" +
+	"\x04dirs\x18\x04 \x03(\v2\x17.twinfs.v1.DelegatedDirR\x04dirs\x12\x19\n" +
+	"\aretired\x18\x83\x01 \x01(\bR\aretiredJ\x06\b\x82\x01\x10\x83\x01\"o\n" +
 	"\tPrincipal\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +

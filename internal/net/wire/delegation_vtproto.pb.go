@@ -54,7 +54,6 @@ func (m *Delegation) CloneVT() *Delegation {
 	r.Principal = m.Principal.CloneVT()
 	r.OwnSignature = m.OwnSignature
 	r.Now = m.Now
-	r.PastProtocol5 = m.PastProtocol5
 	r.Retired = m.Retired
 	if rhs := m.Dirs; rhs != nil {
 		tmpContainer := make([]*DelegatedDir, len(rhs))
@@ -309,9 +308,6 @@ func (this *Delegation) EqualVT(that *Delegation) bool {
 				return false
 			}
 		}
-	}
-	if this.PastProtocol5 != that.PastProtocol5 {
-		return false
 	}
 	if this.Retired != that.Retired {
 		return false
@@ -637,18 +633,6 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.PastProtocol5 {
-		i--
-		if m.PastProtocol5 {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.Dirs) > 0 {
 		for iNdEx := len(m.Dirs) - 1; iNdEx >= 0; iNdEx-- {
@@ -1142,9 +1126,6 @@ func (m *Delegation) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.PastProtocol5 {
-		n += 3
-	}
 	if m.Retired {
 		n += 3
 	}
@@ -1586,26 +1567,6 @@ func (m *Delegation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PastProtocol5", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PastProtocol5 = bool(v != 0)
 		case 131:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)

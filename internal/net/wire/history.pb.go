@@ -99,7 +99,7 @@ type HistoryPage struct {
 	Since          int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	Trash          bool  `protobuf:"varint,4,opt,name=trash,proto3" json:"trash,omitempty"`                                         // it keeps deleted files
 	Partial        bool  `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`                                     // as in a Trashed
-	BoundsDiscards bool  `protobuf:"varint,6,opt,name=bounds_discards,json=boundsDiscards,proto3" json:"bounds_discards,omitempty"` // no primary will be of protocol 6, which ignores the version in a discard
+	BoundsDiscards bool  `protobuf:"varint,6,opt,name=bounds_discards,json=boundsDiscards,proto3" json:"bounds_discards,omitempty"` // always set: without it, a client of protocol 7 spares the versions of files that were moved
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

@@ -921,10 +921,9 @@ type Gossip struct {
 	Released      uint64                 `protobuf:"varint,16,opt,name=released,proto3" json:"released,omitempty"`                       // the sender has given up this epoch's lease
 	Successors    uint32                 `protobuf:"varint,17,opt,name=successors,proto3" json:"successors,omitempty"`                   // and would like one of these members to take over
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
-	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`     // the newest commit that the sender has heard of
-	Saving        bool                   `protobuf:"varint,20,opt,name=saving,proto3" json:"saving,omitempty"`                           // its log has changes that are not on disk yet, and its Raft messages wait for those
-	Witnessed     *Position              `protobuf:"bytes,21,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                      // from the witness: the high_water that is on its disk
-	KeepsBlank    bool                   `protobuf:"varint,22,opt,name=keeps_blank,json=keepsBlank,proto3" json:"keeps_blank,omitempty"` // always set: without it, a voter of protocol 5 takes a server with no whole journal for one with an empty disk
+	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the newest commit that the sender has heard of
+	Saving        bool                   `protobuf:"varint,20,opt,name=saving,proto3" json:"saving,omitempty"`                       // its log has changes that are not on disk yet, and its Raft messages wait for those
+	Witnessed     *Position              `protobuf:"bytes,21,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                  // from the witness: the high_water that is on its disk
 	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Conflict      *Conflict              `protobuf:"bytes,51,opt,name=conflict,proto3" json:"conflict,omitempty"` // if one awaits an operator
 	unknownFields protoimpl.UnknownFields
@@ -1106,13 +1105,6 @@ func (x *Gossip) GetWitnessed() *Position {
 		return x.Witnessed
 	}
 	return nil
-}
-
-func (x *Gossip) GetKeepsBlank() bool {
-	if x != nil {
-		return x.KeepsBlank
-	}
-	return false
 }
 
 func (x *Gossip) GetHistory() *History {
@@ -1761,7 +1753,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12/\n" +
 	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\x12\x14\n" +
-	"\x05blank\x18\x14 \x01(\bR\x05blank\"\x94\x06\n" +
+	"\x05blank\x18\x14 \x01(\bR\x05blank\"\xf9\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +
@@ -1792,11 +1784,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12\x16\n" +
 	"\x06saving\x18\x14 \x01(\bR\x06saving\x121\n" +
-	"\twitnessed\x18\x15 \x01(\v2\x13.twinfs.v1.PositionR\twitnessed\x12\x1f\n" +
-	"\vkeeps_blank\x18\x16 \x01(\bR\n" +
-	"keepsBlank\x12,\n" +
+	"\twitnessed\x18\x15 \x01(\v2\x13.twinfs.v1.PositionR\twitnessed\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
-	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\x96\x04\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflictJ\x04\b\x16\x10\x17\"\x96\x04\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +

@@ -344,7 +344,6 @@ func (m *Gossip) CloneVT() *Gossip {
 	r.HighWater = m.HighWater.CloneVT()
 	r.Saving = m.Saving
 	r.Witnessed = m.Witnessed.CloneVT()
-	r.KeepsBlank = m.KeepsBlank
 	r.History = m.History.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
 	if rhs := m.Boots; rhs != nil {
@@ -1044,9 +1043,6 @@ func (this *Gossip) EqualVT(that *Gossip) bool {
 		return false
 	}
 	if !this.Witnessed.EqualVT(that.Witnessed) {
-		return false
-	}
-	if this.KeepsBlank != that.KeepsBlank {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
@@ -2183,18 +2179,6 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.KeepsBlank {
-		i--
-		if m.KeepsBlank {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Witnessed != nil {
 		size, err := m.Witnessed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3325,9 +3309,6 @@ func (m *Gossip) SizeVT() (n int) {
 	if m.Witnessed != nil {
 		l = m.Witnessed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeepsBlank {
-		n += 3
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -6045,26 +6026,6 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsBlank", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsBlank = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

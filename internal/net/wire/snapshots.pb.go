@@ -961,7 +961,6 @@ type Restored struct {
 	Changed       uint64                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"` // files and directories
 	Left          uint64                 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`       // those that could not be put back
 	FirstLeft     []*Restored_LeftOut    `protobuf:"bytes,3,rep,name=first_left,json=firstLeft,proto3" json:"first_left,omitempty"`
-	Moved         [][]byte               `protobuf:"bytes,4,rep,name=moved,proto3" json:"moved,omitempty"`   // from a primary of protocol 6: paths, met in this step alone, that it has not put back or counted
 	Copies        []*SnapshotCopy        `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"` // met in this step alone; they count as neither changed nor left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1014,13 +1013,6 @@ func (x *Restored) GetLeft() uint64 {
 func (x *Restored) GetFirstLeft() []*Restored_LeftOut {
 	if x != nil {
 		return x.FirstLeft
-	}
-	return nil
-}
-
-func (x *Restored) GetMoved() [][]byte {
-	if x != nil {
-		return x.Moved
 	}
 	return nil
 }
@@ -1170,17 +1162,16 @@ const file_snapshots_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
 	"\x05alike\x18\x03 \x01(\bR\x05alike\x12\x1b\n" +
-	"\tonly_adds\x18\x04 \x01(\bR\bonlyAdds\"\x80\x02\n" +
+	"\tonly_adds\x18\x04 \x01(\bR\bonlyAdds\"\xf0\x01\n" +
 	"\bRestored\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\x04R\achanged\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x04R\x04left\x12:\n" +
 	"\n" +
-	"first_left\x18\x03 \x03(\v2\x1b.twinfs.v1.Restored.LeftOutR\tfirstLeft\x12\x14\n" +
-	"\x05moved\x18\x04 \x03(\fR\x05moved\x12/\n" +
+	"first_left\x18\x03 \x03(\v2\x1b.twinfs.v1.Restored.LeftOutR\tfirstLeft\x12/\n" +
 	"\x06copies\x18\x05 \x03(\v2\x17.twinfs.v1.SnapshotCopyR\x06copies\x1aC\n" +
 	"\aLeftOut\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12$\n" +
-	"\x03why\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\x03whyB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x03why\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\x03whyJ\x04\b\x04\x10\x05B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_snapshots_proto_rawDescOnce sync.Once

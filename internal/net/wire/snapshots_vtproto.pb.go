@@ -365,15 +365,6 @@ func (m *Restored) CloneVT() *Restored {
 		}
 		r.FirstLeft = tmpContainer
 	}
-	if rhs := m.Moved; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Moved = tmpContainer
-	}
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*SnapshotCopy, len(rhs))
 		for k, v := range rhs {
@@ -855,15 +846,6 @@ func (this *Restored) EqualVT(that *Restored) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
-		}
-	}
-	if len(this.Moved) != len(that.Moved) {
-		return false
-	}
-	for i, vx := range this.Moved {
-		vy := that.Moved[i]
-		if string(vx) != string(vy) {
-			return false
 		}
 	}
 	if len(this.Copies) != len(that.Copies) {
@@ -1742,15 +1724,6 @@ func (m *Restored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.Moved) > 0 {
-		for iNdEx := len(m.Moved) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Moved[iNdEx])
-			copy(dAtA[i:], m.Moved[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Moved[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
 	if len(m.FirstLeft) > 0 {
 		for iNdEx := len(m.FirstLeft) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FirstLeft[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2111,12 +2084,6 @@ func (m *Restored) SizeVT() (n int) {
 	if len(m.FirstLeft) > 0 {
 		for _, e := range m.FirstLeft {
 			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Moved) > 0 {
-		for _, b := range m.Moved {
-			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4271,38 +4238,6 @@ func (m *Restored) UnmarshalVT(dAtA []byte) error {
 			if err := m.FirstLeft[len(m.FirstLeft)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Moved = append(m.Moved, make([]byte, postIndex-iNdEx))
-			copy(m.Moved[len(m.Moved)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {

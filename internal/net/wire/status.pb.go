@@ -117,7 +117,7 @@ type Status struct {
 	LinkUse          []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
 	Build            string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
 	Peers            []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
-	OldestProtocol   uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that this server still speaks; zero from release 0.2.0
+	OldestProtocol   uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that this server still speaks
 	OldPeers         []string               `protobuf:"bytes,131,rep,name=old_peers,json=oldPeers,proto3" json:"old_peers,omitempty"`                    // the holders that are connected to it with a protocol that is to be retired
 	Forwarded        []*Forwarded           `protobuf:"bytes,229,rep,name=forwarded,proto3" json:"forwarded,omitempty"`                                  // the connections that this server carries to the primary
 	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`           // from the primary: as mounts have lately told it

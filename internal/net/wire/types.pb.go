@@ -1231,7 +1231,7 @@ type Grant struct {
 	Expires int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
 	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
-	// Set in every grant to read: without it, a store of protocol 6 asks for no Pass.
+	// Set in every grant to read. The seal covers it, and stores of protocol 7 check that.
 	NeedsPass     bool   `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
 	OpenProof     uint64 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"` // for a Hold on the inode or, with ino zero, on any that the session numbers
 	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"`                            // when it was made, in seconds since 1970 by its server's time of day

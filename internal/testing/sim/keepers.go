@@ -147,7 +147,7 @@ func (p *process) Call(to *wire.Keeper, call membership.StoreCall) {
 
 // Stores implements replication.Host.
 func (p *process) Stores() (stores []replication.Store) {
-	if p.upkeep == nil || p.world.oldProtocol {
+	if p.upkeep == nil || p.world.noKeepers {
 		return nil
 	}
 	table, err := catalog.Table(p.upkeep.state())

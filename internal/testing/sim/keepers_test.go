@@ -323,7 +323,7 @@ func TestStoresAsSlowAsTheVotersCostAFailoverNoTime(t *testing.T) {
 			for i := range took {
 				for seed := range uint64(seeds) {
 					s := story{New(seed, nil), t}
-					s.oldProtocol = i == 0
+					s.noKeepers = i == 0
 					s.recovers()
 					s.Run(time.Second)
 					s.SlowDisks(write, all...)

@@ -69,10 +69,10 @@ type World struct {
 
 	// crowded puts the stores on the servers' machines for the servers' calls too. Otherwise
 	// a call reaches a store if the caller reaches either server at the store's site.
-	crowded     bool
-	deafStores  bool          // heartbeats teach only a store that has no milestone
-	setBack     time.Duration // how far the time of day is behind, for promotions
-	oldProtocol bool          // protocol 5 has not been retired
+	crowded    bool
+	deafStores bool          // heartbeats teach only a store that has no milestone
+	setBack    time.Duration // how far the time of day is behind, for promotions
+	noKeepers  bool          // to show what the stores' milestones cost
 }
 
 // New starts a grid with empty disks. If trace is not nil, it gets the nodes' logs.

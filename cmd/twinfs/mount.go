@@ -207,14 +207,15 @@ func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 // newCache returns a cache of the size that was asked for, or else one that follows the machine's memory until stop is called.
-func newCache(f mountFlags, disk *blockcache.Disk) (_ *blockcache.Cache, stop func()) {
+func newCache(f mountFlags, disk *blockcache.Disk) (cache *blockcache.Cache, stop func()) {
+	defer func() { procs.Discount(cache.Contents) }()
 	if !f.fitsMemory {
 		procs.PreferHugePages(int64(f.cacheMemory))
 		return blockcache.New(int64(f.cacheMemory), disk), func() {}
 	}
 	share, fitter := blockcache.ShareOf(config.MachineMemory(), files.DefaultCacheBytes), wait.NewWorkers()
 	procs.PreferHugePages(min(share.Most, 512<<20))
-	cache := blockcache.New(share.Least, disk)
+	cache = blockcache.New(share.Least, disk)
 	fitter.SpawnAlways(func() { cache.KeepWithin(fitter.Context(), share, config.AvailableMemory) })
 	return cache, fitter.Stop
 }

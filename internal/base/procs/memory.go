@@ -31,6 +31,13 @@ const (
 // leastRoom replaces usualRoom if it is set.
 var leastRoom atomic.Uint64
 
+// cached is what Discount was given.
+var cached atomic.Pointer[func() int64]
+
+// Discount names the bytes of a cache that has a limit of its own. They earn no room for garbage, or the process would outgrow
+// that limit by up to as much again. They must hold no pointers, and so cost a collection nothing.
+func Discount(bytes func() int64) { cached.Store(&bytes) }
+
 // PaceCollector sets the collector's target now, and again after each collection.
 func PaceCollector() {
 	aimCollector()
@@ -50,13 +57,19 @@ func aimCollector() {
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(garbagePercent(live[0].Value.Uint64()))
+	var discounted uint64
+	if bytes := cached.Load(); bytes != nil {
+		discounted = uint64((*bytes)())
+	}
+	debug.SetGCPercent(garbagePercent(live[0].Value.Uint64(), discounted))
 }
 
-func garbagePercent(live uint64) int {
+func garbagePercent(live, discounted uint64) int {
 	live = max(live, 4<<20) // the runtime's own floor, which it scales likewise
+	rest := live - min(discounted, live)
 	// A quarter at least, so that the cost for each byte allocated stays bounded.
-	return max(25, int(100*min(max(live, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom)/live))
+	room := max(min(max(rest, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom), rest/4)
+	return int(max(100*room/live, 1))
 }
 
 // PreferHugePages asks for huge pages under the heap that a node will grow into, given the size of

@@ -42,6 +42,13 @@ func (c *Cache) Used() int64 {
 	return c.limit - c.room
 }
 
+// Contents is Used, without what it takes to list the blocks.
+func (c *Cache) Contents() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.limit - c.room - int64(c.order.Len())*blockOverhead
+}
+
 // Resize sets how many bytes are kept in memory, and evicts what it can of the excess.
 func (c *Cache) Resize(memory int64) {
 	now := time.Now()

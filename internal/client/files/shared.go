@@ -180,6 +180,7 @@ func (v *sharedFile) callerLeft(h *writer, d *dirtySet) {
 }
 
 func (v *sharedFile) abandoned() {
+	v.layoutWatch.stop()
 	v.engine.router.Leases().ForgetUnseen(v.ino)
 	if l := v.lease; l != nil {
 		l.state = leaseEnded

@@ -39,6 +39,8 @@ type vnode struct {
 	locks      locks.Table
 	setbacks   setbacks
 
+	layoutWatch layoutWatch
+
 	onlyWrites bool // it is private, and its handle reads nothing of the base
 
 	confirmed     confirmation
@@ -183,6 +185,7 @@ func (v *vnode) adopt(s openReply) {
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
 		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: v.engine.clock.Now(), unsure: s.stale}
+		v.watchLayout()
 	case generation < b.generation() || rival:
 		return
 	default:

@@ -1,11 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"context"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -15,8 +16,14 @@ const (
 	composeReaders = 32
 )
 
-// compose makes one blob out of pieces of others. It fills a buffer from many
-// pieces at once, since they are mostly tiny and may be on other stores.
+// A stretch is the part of a piece that goes into the present buffer.
+type stretch struct {
+	ranges.Range // of its source
+	into         []byte
+}
+
+// compose makes one blob out of pieces of others. They are mostly tiny, and may be on other stores.
+// So it fills a buffer at a time, and reads all that it needs of each source together.
 func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) (*wire.Receipt, error) {
 	total, err := composedSize(c)
 	if err != nil {
@@ -32,17 +39,25 @@ func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) 
 	pieces, used := c.Pieces, int64(0) // used is how much of the first piece is done
 	for ; total > 0; total -= int64(len(buffer)) {
 		buffer = buffer[:min(total, composeBuffer)]
-		readers, ctx := errgroup.WithContext(ctx)
-		readers.SetLimit(composeReaders)
+		bySource := make([][]stretch, len(c.Sources))
 		for rest := buffer; len(rest) > 0; {
 			piece := pieces[0]
 			n := min(int64(len(rest)), int64(piece.Length)-used)
-			from := storeclient.Range{Ino: c.Ino, Blob: c.Sources[piece.Blob], Offset: int64(piece.BlobOffset) + used, Length: n, Repair: repair}
-			into := rest[:n:n]
-			readers.Go(func() error { return s.readPiece(ctx, from, into) })
+			if n > 0 {
+				bySource[piece.Blob] = append(bySource[piece.Blob], stretch{ranges.Of(piece.BlobOffset+uint64(used), uint64(n)), rest[:n]})
+			}
 			rest, used = rest[n:], used+n
 			if used == int64(piece.Length) {
 				pieces, used = pieces[1:], 0
+			}
+		}
+		readers, ctx := errgroup.WithContext(ctx)
+		readers.SetLimit(composeReaders)
+		for i, stretches := range bySource {
+			if len(stretches) > 0 {
+				readers.Go(func() error {
+					return s.readStretches(ctx, storeclient.Range{Ino: c.Ino, Blob: c.Sources[i], Repair: repair}, stretches)
+				})
 			}
 		}
 		if err := readers.Wait(); err != nil {
@@ -72,19 +87,40 @@ func composedSize(c *wire.ComposeBlob) (total int64, err error) {
 	return total, nil
 }
 
-// readPiece fills p from this store's own copy if it has a good one.
-func (s *server) readPiece(ctx context.Context, from storeclient.Range, p []byte) error {
+func (s *server) readStretches(ctx context.Context, from storeclient.Range, stretches []stretch) error {
+	wanted := make([]ranges.Range, len(stretches))
+	for i, x := range stretches {
+		wanted[i] = x.Range
+	}
+	set := ranges.New(wanted...)
+	packed := make([]byte, set.Size())
+	if err := s.readRanges(ctx, from, packed, set); err != nil {
+		return err
+	}
+	parts := make([][]byte, len(set))
+	for i, r := range set {
+		parts[i], packed = packed[:r.To-r.From], packed[r.To-r.From:]
+	}
+	for _, x := range stretches {
+		i := sort.Search(len(set), func(i int) bool { return set[i].To > x.From })
+		copy(x.into, parts[i][x.From-set[i].From:])
+	}
+	return nil
+}
+
+// readRanges fills p from this store's own copy if it has a good one.
+func (s *server) readRanges(ctx context.Context, from storeclient.Range, p []byte, set ranges.Set) error {
 	for _, held := range from.Blob.Copies {
 		if held.Store != s.identity.Load().store {
 			continue
 		}
 		if r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: from.Ino, Blob: from.Blob.Id, Serial: held.Serial})); err == nil {
-			err = r.Fill(p, from.Offset)
+			_, err = r.FillRanges(p, set)
 			r.Close()
 			if err == nil {
 				return nil
 			}
 		}
 	}
-	return s.others.Copy(ctx, bytes.NewBuffer(p[:0]), from)
+	return s.others.CopyRanges(ctx, from, p, set)
 }

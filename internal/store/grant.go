@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -97,14 +99,15 @@ func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.Read
 	return nil
 }
 
-// mayReadRange keeps a reader to the bytes that a layout has shown it, or that it uploaded. A blob keeps the bytes
+// mayReadRanges keeps a reader to the bytes that a layout has shown it, or that it uploaded. A blob keeps the bytes
 // that were later erased from its file, and an inode's blobs include those of its earlier generations.
-func (s *server) mayReadRange(peer auth.Identity, req *wire.ReadCopy) (err error) {
+func (s *server) mayReadRanges(peer auth.Identity, req *wire.ReadCopy, list ranges.Set) (err error) {
 	defer func() { auditRefusal(peer, "read a copy", err) }()
 	g, ino, blob := req.Grant, req.Copy.GetIno(), req.Copy.GetBlob()
+	hidden := func(r ranges.Range) bool { return !req.Pass.Covers(r.From, r.To-r.From) }
 	switch {
 	case isServer(peer), coversUpload(g, ino, blob):
-	case req.Pass.Covers(req.Offset, req.Length) && s.seal.CheckPass(req.Pass, ino, blob):
+	case !slices.ContainsFunc(list, hidden) && s.seal.CheckPass(req.Pass, ino, blob):
 	default:
 		return wire.ErrHidden
 	}

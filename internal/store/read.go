@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
@@ -41,22 +43,43 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 		return err
 	}
 	defer r.Close()
-	if err := s.mayReadRange(peer, req); err != nil {
+	list, err := rangesOf(req)
+	if err != nil {
 		return err
 	}
-	if size := uint64(r.Size); req.Offset > size || req.Length > size-req.Offset {
-		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", req.Length, req.Offset, size)
+	if err := s.mayReadRanges(peer, req, list); err != nil {
+		return err
+	}
+	if size := uint64(r.Size); list.Limit() > size || req.Length > size {
+		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", req.Length, list[0].From, size)
 	}
 	return s.inPieces(ctx, peer, req, func(offset int64, n int) error {
-		data := room(n)
+		data, piece := room(n), list
 		defer data.Free()
+		if len(req.Bounds) == 0 {
+			piece = ranges.Set{ranges.Of(uint64(offset), uint64(n))}
+		}
 		start := s.gauges.reads.Begin()
-		checksum, err := r.FillSummed(data.ReadOnlyData(), offset)
+		checksum, err := r.FillRanges(data.ReadOnlyData(), piece)
 		if s.gauges.reads.End(start); err != nil {
 			return err
 		}
 		return send(data, checksum)
 	})
+}
+
+// rangesOf returns what a request asks for. A lone range may be empty.
+func rangesOf(req *wire.ReadCopy) (ranges.Set, error) {
+	if len(req.Bounds) == 0 {
+		return ranges.Set{ranges.Of(req.Offset, req.Length)}, nil
+	}
+	var cost wire.ListCost
+	list := ranges.FromBounds(req.Bounds)
+	tooLong := slices.ContainsFunc(list, func(r ranges.Range) bool { return !cost.Add(r) })
+	if tooLong || !slices.Equal(list.Bounds(), req.Bounds) || cost.Bytes != req.Length || req.Length > storeclient.SmallBlob || req.Offset > wire.MaxBlob {
+		return nil, wire.Errorf(wire.Invalid, "a list of ranges is out of order, too long, or not of the length that is given")
+	}
+	return list, nil
 }
 
 // inPieces has a read's range sent, as the link allows if it must cross that. A small range is one piece.

@@ -120,3 +120,25 @@ func (s Set) Without(other Set) (left Set) {
 	}
 	return left
 }
+
+// Size returns how many offsets the set has.
+func (s Set) Size() (size uint64) {
+	for _, r := range s {
+		size += r.To - r.From
+	}
+	return size
+}
+
+// Cut returns the first so many offsets, and the rest.
+func (s Set) Cut(size uint64) (first, rest Set) {
+	for i, r := range s {
+		if size == 0 {
+			return s[:i:i], s[i:]
+		}
+		if at := r.From + size; size < r.To-r.From {
+			return append(s[:i:i], Range{r.From, at}), append(Set{{at, r.To}}, s[i+1:]...)
+		}
+		size -= r.To - r.From
+	}
+	return s, nil
+}

@@ -47,12 +47,12 @@ type Source interface {
 	Go(func(context.Context))
 }
 
-// Blocks come in four sizes, and start at multiples of their size.
+// Whole blocks come in four sizes, and start at multiples of their size.
 const (
 	Large  int64 = 1 << 20  // for sequential readers, and small blobs whole
 	Medium int64 = 64 << 10 // for short reads, and interleaved writers' files
 	Short  int64 = 16 << 10 // for scattered and strided reads
-	Small  int64 = 4 << 10  // for the shortest of those, and sequential readers of randomly written files
+	Small  int64 = 4 << 10  // for the shortest of those
 	Exact  int64 = 0        // no block: just what is wanted is fetched, and not kept
 
 	// Whole is the size up to which a blob is fetched whole, whichever part is wanted.
@@ -71,11 +71,12 @@ const (
 type Cache struct {
 	disk *Disk // may be nil
 
-	mu     sync.Mutex
-	limit  int64
-	room   int64 // what is left of that
-	blocks map[blockKey]*block
-	order  list.List // the next to be evicted is at the back
+	mu      sync.Mutex
+	limit   int64
+	room    int64               // what is left of that
+	blocks  map[blockKey]*block // the whole ones
+	partial map[Blob]*spans
+	order   list.List // the next to be evicted is at the back
 }
 
 type blockKey struct {
@@ -95,7 +96,7 @@ type block struct {
 	blockKey
 	ready chan struct{} // closed once data and err are set
 	err   error
-	has   []ranges.Range // set with them; nil if it is whole
+	has   ranges.Set // nil if it is whole; otherwise its key has only its first offset and its size
 
 	reuse sync.RWMutex // held for writing to take data away
 	data  []byte
@@ -108,9 +109,11 @@ type block struct {
 	guesser *Ledger   // if it was fetched on a guess, until it is read
 }
 
+func (b *block) cost() int64 { return b.size + blockOverhead + int64(len(b.has))*spanOverhead }
+
 // New returns a cache that keeps so many bytes in memory. The disk may be nil.
 func New(memory int64, disk *Disk) *Cache {
-	return &Cache{disk: disk, limit: memory, room: memory, blocks: map[blockKey]*block{}}
+	return &Cache{disk: disk, limit: memory, room: memory, blocks: map[blockKey]*block{}, partial: map[Blob]*spans{}}
 }
 
 // Limit returns how much memory the cache may use just now.
@@ -122,17 +125,17 @@ func (c *Cache) Limit() int64 {
 
 // ReadAt fills p from a blob. What is missing is fetched in blocks of at least the given size.
 func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at, least int64) error {
-	blocks, hit := c.gather(blob, from, at, min(at+int64(len(p)), blob.Size), least)
-	for _, b := range blocks {
-		if err := b.await(ctx); err != nil {
+	found, hit := c.gather(blob, from, at, min(at+int64(len(p)), blob.Size), least)
+	for _, s := range found {
+		if err := s.await(ctx); err != nil {
 			return err
 		}
-		n := b.read(p, at)
+		n := s.read(p, at)
 		if n == 0 {
-			break // only the part that is wanted may be readable, or only with this source's grant
+			break // it may be readable only with this source's grant
 		}
 		p, at = p[n:], at+int64(n)
-		c.used(b, at)
+		c.used(s.block, at)
 	}
 	countRead(hit && len(p) == 0)
 	if len(p) == 0 {
@@ -145,20 +148,21 @@ func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at
 	return err
 }
 
-// gather returns the blocks that cover as much of the start of a range as can be had. They are
+// gather returns the spans that cover as much of the start of a range as can be had. They are
 // all fetched at once. It reports whether they were all here or on their way.
-func (c *Cache) gather(blob Blob, from Source, at, end, least int64) (blocks []*block, hit bool) {
+func (c *Cache) gather(blob Blob, from Source, at, end, least int64) (found []span, hit bool) {
 	for hit = true; at < end; {
-		b := c.find(blob, at)
-		if b == nil && least != Exact {
-			b, hit = c.load(sizeFor(blob, at, end, c.keptSize(least)), from), false
+		s := c.find(blob, at)
+		if s.block == nil && least != Exact {
+			c.load(sizeFor(blob, at, end, c.keptSize(least)), from, nil)
+			s, hit = c.find(blob, at), false
 		}
-		if b == nil {
-			return blocks, false
+		if s.block == nil {
+			return found, false
 		}
-		blocks, at = append(blocks, b), b.end()
+		found, at = append(found, s), s.to
 	}
-	return blocks, hit
+	return found, hit
 }
 
 // keptSize returns a size of block that the disk will keep, if there is a disk.
@@ -167,14 +171,6 @@ func (c *Cache) keptSize(size int64) int64 {
 		return max(size, Medium)
 	}
 	return size
-}
-
-// PrefetchRun is Prefetch for a range that a reader will ask for by itself, in the blocks that ReadAt would fetch.
-func (c *Cache) PrefetchRun(blob Blob, from Source, least, at, length int64) {
-	if blob.Size <= Whole || length >= Large {
-		least = Large
-	}
-	c.Prefetch(blob, from, c.keptSize(least), at, length)
 }
 
 // sizeFor chooses the block to fetch for the start of a range that a reader is waiting for.
@@ -190,75 +186,94 @@ func sizeFor(blob Blob, at, end, least int64) blockKey {
 // was room for them all.
 func (c *Cache) Prefetch(blob Blob, from Source, size, at, length int64) bool {
 	for end := min(at+length, blob.Size); at < end; {
-		b := c.find(blob, at)
-		if b == nil {
-			b = c.load(keyOf(blob, size, at), from)
-			if b == nil {
-				return false
-			}
-			prefetched.Add(float64(b.size))
+		if s := c.find(blob, at); s.block != nil {
+			at = s.to
+			continue
 		}
-		at = b.end()
+		key := keyOf(blob, size, at)
+		started, hadRoom := c.load(key, from, nil)
+		if prefetched.Add(float64(started)); !hadRoom {
+			return false
+		}
+		at = key.end()
 	}
 	return true
 }
 
 // Has reports whether the start of a blob is in memory, or on its way.
-func (c *Cache) Has(blob Blob) bool { return c.find(blob, 0) != nil }
+func (c *Cache) Has(blob Blob) bool { return c.find(blob, 0).block != nil }
 
-// find returns a block that has an offset, ready or not, or nil.
-func (c *Cache) find(blob Blob, at int64) *block {
+// find returns a span that has an offset, ready or not, or else the zero span.
+func (c *Cache) find(blob Blob, at int64) span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.findLocked(blob, at)
+}
+
+func (c *Cache) findLocked(blob Blob, at int64) span {
 	for _, size := range [...]int64{Large, Medium, Short, Small} {
 		if b := c.blocks[keyOf(blob, size, at)]; b != nil {
-			return b
+			return span{block: b, from: b.at, to: b.end()}
 		}
 	}
-	return nil
-}
-
-// load returns a block, or nil if there is no room. A new one is fetched in the background, so
-// that it does not fail for all its readers when the first is interrupted.
-func (c *Cache) load(key blockKey, from Source) *block {
-	b, isNew := c.claim(key, nil)
-	if isNew {
-		c.start(b, from)
+	if s := c.spanAfter(blob, at); s.from <= at {
+		return s
 	}
-	return b
+	return span{}
 }
 
-func (c *Cache) start(b *block, from Source) {
-	from.Go(func(ctx context.Context) { c.fill(ctx, b, from) })
+// load starts to fetch as much of a block as its source may read, and returns how many bytes that is. It does so
+// in the background, so that the block does not fail for all its readers when the first is interrupted.
+func (c *Cache) load(key blockKey, from Source, guesser *Ledger) (started int64, hadRoom bool) {
+	if partial, ok := from.(PartialSource); ok {
+		whole := ranges.Of(uint64(key.at), uint64(key.size))
+		if shown := partial.Readable(whole); !shown.Covers(whole) && !c.disk.has(key) {
+			return c.loadRanges(key.blob, partial, shown, guesser)
+		}
+	}
+	b, hadRoom := c.claim(key, guesser)
+	if b == nil {
+		return 0, hadRoom
+	}
+	from.Go(func(ctx context.Context) { c.fill(b, func() error { return from.ReadAt(ctx, b.data, b.at) }) })
+	return b.size, true
 }
 
-// claim adds a block, unless it is here or there is no room. The caller must fill a new one.
-func (c *Cache) claim(key blockKey, guesser *Ledger) (b *block, isNew bool) {
-	now := time.Now()
+// claim adds a whole block, which the caller must fill. It returns nil if that is here, or there is no room.
+func (c *Cache) claim(key blockKey, guesser *Ledger) (_ *block, hadRoom bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b := c.blocks[key]; b != nil {
-		return b, false
+	if c.blocks[key] != nil {
+		return nil, true
 	}
-	var spare []byte
-	for c.room < key.size+blockOverhead {
+	b := &block{blockKey: key, guesser: guesser}
+	if !c.admit(b) {
+		return nil, false
+	}
+	c.blocks[key] = b
+	return b, true
+}
+
+// admit makes room for a new block, if it can. The caller holds c.mu.
+func (c *Cache) admit(b *block) bool {
+	now := time.Now()
+	for c.room < b.cost() {
 		victim := c.victim(now)
 		if victim == nil {
-			return nil, false
+			return false
 		}
 		c.remove(victim)
-		if victim.guesser != nil && !c.disk.leaveGuess(victim.blockKey, victim.guesser) {
+		if victim.guesser != nil && (victim.has != nil || !c.disk.leaveGuess(victim.blockKey, victim.guesser)) {
 			victim.guesser.add(victim.size)
 		}
-		if victim.size == key.size {
-			spare = victim.takeData()
+		if victim.size == b.size {
+			b.data = victim.takeData()
 		}
 	}
-	b = &block{blockKey: key, data: spare, ready: make(chan struct{}), awaited: now.Add(awaitedFor), busy: true, guesser: guesser}
+	b.ready, b.awaited, b.busy = make(chan struct{}), now.Add(awaitedFor), true
 	b.element = c.order.PushFront(b)
-	c.blocks[key] = b
-	c.room -= key.size + blockOverhead
-	return b, true
+	c.room -= b.cost()
+	return true
 }
 
 // victim returns a block near the back that can be evicted now, or nil.
@@ -274,18 +289,21 @@ func (c *Cache) victim(now time.Time) *block {
 
 func (c *Cache) remove(b *block) {
 	c.order.Remove(b.element)
-	delete(c.blocks, b.blockKey)
-	c.room += b.size + blockOverhead
+	if c.room += b.cost(); b.has == nil {
+		delete(c.blocks, b.blockKey)
+	} else {
+		c.unlistSpans(b)
+	}
 }
 
 // fill fetches a block, from the disk if it is there. A failure is not remembered.
-func (c *Cache) fill(ctx context.Context, b *block, from Source) {
+func (c *Cache) fill(b *block, fetch func() error) {
 	if b.data == nil {
 		b.data = make([]byte, b.size)
 	}
-	onDisk := c.disk.read(b.blockKey, b.data)
+	onDisk := b.has == nil && c.disk.read(b.blockKey, b.data)
 	if !onDisk {
-		b.err = b.fetch(ctx, from)
+		b.err = fetch()
 	}
 	close(b.ready)
 	switch {
@@ -312,7 +330,11 @@ func (c *Cache) used(b *block, upTo int64) {
 	defer c.mu.Unlock()
 	b.guesser.add(-b.size / usedPerWasted)
 	b.awaited, b.guesser = time.Time{}, nil
-	if b.passing && upTo == b.end() || b.blob.Size > Large && (b.size == Small || b.size == Large && upTo == b.end()) {
+	done := upTo == b.end()
+	if b.has != nil {
+		done = uint64(upTo) == b.has.Limit()
+	}
+	if b.passing && done || b.blob.Size > Large && (b.has == nil && b.size == Small || (b.has != nil || b.size == Large) && done) {
 		b.passing = false
 		c.order.MoveToBack(b.element)
 	} else {
@@ -334,17 +356,6 @@ func (b *block) await(ctx context.Context) error {
 	case <-ctx.Done():
 		return wire.Errorf(wire.KindOf(ctx.Err()), "%v", ctx.Err())
 	}
-}
-
-// read copies from a block that is ready. It copies nothing if the block could not be
-// fetched, or has been evicted and its memory put to other use.
-func (b *block) read(p []byte, at int64) int {
-	b.reuse.RLock()
-	defer b.reuse.RUnlock()
-	if b.err != nil || b.data == nil {
-		return 0
-	}
-	return copy(p, b.from(at))
 }
 
 func (b *block) takeData() (data []byte) {

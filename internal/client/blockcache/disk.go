@@ -174,6 +174,11 @@ func (d *Disk) read(k blockKey, p []byte) bool {
 	return false
 }
 
+// has reports whether read is likely to succeed.
+func (d *Disk) has(k blockKey) bool {
+	return d.keeps(k) && (d.touch(fileKeyOf(keyOf(k.blob, Large, k.at))) || d.touch(fileKeyOf(k)))
+}
+
 func (d *Disk) touch(key fileKey) (found bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

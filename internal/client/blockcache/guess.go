@@ -38,12 +38,9 @@ func (l *Ledger) add(bytes int64) (debt int64) {
 
 // Guess is Prefetch for the whole of a small blob that nobody may want. The ledger may be nil.
 func (c *Cache) Guess(blob Blob, from Source, l *Ledger) (hadRoom bool) {
-	b, isNew := c.claim(keyOf(blob, Large, 0), l)
-	if isNew {
-		prefetched.Add(float64(b.size))
-		c.start(b, from)
-	}
-	return b != nil
+	started, hadRoom := c.load(keyOf(blob, Large, 0), from, l)
+	prefetched.Add(float64(started))
+	return hadRoom
 }
 
 // Pass starts to fetch a small blob that is about to be read, as part of a set that does not fit. Once it has been read to its end, it
@@ -52,10 +49,11 @@ func (c *Cache) Pass(blob Blob, from Source) {
 	if blob.Size > Whole {
 		return
 	}
-	if b := c.load(keyOf(blob, Large, 0), from); b != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		b.passing = true
+	c.load(keyOf(blob, Large, 0), from, nil)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.findLocked(blob, 0); s.block != nil {
+		s.passing = true
 	}
 }
 

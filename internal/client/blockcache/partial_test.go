@@ -19,6 +19,7 @@ type patchedSource struct {
 	data  []byte
 	shown []ranges.Range
 	reads atomic.Int64
+	bytes atomic.Int64 // of lists
 }
 
 func (s *patchedSource) Go(work func(context.Context)) {
@@ -34,15 +35,21 @@ func (s *patchedSource) ReadAt(_ context.Context, p []byte, at int64) error {
 	return nil
 }
 
-func (s *patchedSource) Readable(_ context.Context, within ranges.Range) (parts []ranges.Range) {
-	for _, r := range s.shown {
-		if part := (ranges.Range{From: max(r.From, within.From), To: min(r.To, within.To)}); part == within {
-			return nil
-		} else if part.From < part.To {
-			parts = append(parts, part)
-		}
+func (s *patchedSource) ReadRanges(_ context.Context, p []byte, set ranges.Set) error {
+	s.reads.Add(1)
+	if len(set.Without(s.shown)) > 0 {
+		return wire.ErrHidden
 	}
-	return parts
+	for _, r := range set {
+		s.bytes.Add(int64(r.To - r.From))
+		p = p[copy(p, s.data[r.From:r.To]):]
+	}
+	return nil
+}
+
+func (s *patchedSource) Readable(within ranges.Range) ranges.Set {
+	all := ranges.Set{within}
+	return all.Without(all.Without(s.shown))
 }
 
 func TestABlockWithHiddenBytesServesOnlyTheRest(t *testing.T) {
@@ -67,14 +74,77 @@ func TestABlockWithHiddenBytesServesOnlyTheRest(t *testing.T) {
 			read(newer, at, min(at+100_000, r.To))
 		}
 	}
-	if n := newer.reads.Load(); n != 3 {
+	if n := newer.reads.Load(); n != 2 {
 		t.Errorf("two blocks with three ranges took %d reads", n)
+	}
+	if err := c.ReadAt(t.Context(), blob, newer, make([]byte, 10), int64(hole), Medium); err == nil {
+		t.Error("hidden bytes were read")
 	}
 
 	// An earlier version still has the hole's bytes, which the block must not make up.
 	read(older, 0, size)
 	read(older, hole+1, hole+2)
-	if err := c.ReadAt(t.Context(), blob, newer, make([]byte, 10), int64(hole), Medium); err == nil {
-		t.Error("hidden bytes were read")
+}
+
+func TestNoRangeIsFetchedTwice(t *testing.T) {
+	s := &patchedSource{data: newStored(1, 8*Large).data, shown: ranges.Set{ranges.All}}
+	c, blob, random := New(16*Large, nil), Blob{Size: 8 * Large}, rand.New(rand.NewPCG(1, 1))
+	var all ranges.Set
+	for range 20 {
+		set := someRanges(random, blob.Size)
+		c.PrefetchRanges(blob, s, set)
+		all = all.Union(set)
+	}
+	s.Wait()
+	want(t, "the lists", s.bytes.Load(), int64(all.Size()))
+	s.shown = nil
+	for _, r := range all {
+		got := make([]byte, r.To-r.From)
+		if err := c.ReadAt(t.Context(), blob, s, got, int64(r.From), Exact); err != nil || !bytes.Equal(got, s.data[r.From:r.To]) {
+			t.Fatalf("the bytes of %v are wrong: %v", r, err)
+		}
+	}
+}
+
+func someRanges(random *rand.Rand, size int64) ranges.Set {
+	var some []ranges.Range
+	for range 1 + random.IntN(100) {
+		at := random.Int64N(size)
+		some = append(some, ranges.Of(uint64(at), uint64(1+random.Int64N(min(size-at, 2<<random.IntN(18))))))
+	}
+	return ranges.New(some...)
+}
+
+func TestPartialBlocksComeAndGoInLittleRoom(t *testing.T) {
+	const size, memory = 4 * Large, 2 * Large
+	c, blob, data := New(memory, nil), Blob{Size: size}, newStored(1, size).data
+	var readers sync.WaitGroup
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		s := &patchedSource{data: data, shown: ranges.Set{ranges.Of(0, uint64(size))}.Without(someRanges(random, size))}
+		readers.Go(func() {
+			defer s.Wait()
+			for range 20 {
+				set := someRanges(random, size)
+				set = set.Without(set.Without(s.shown))
+				c.PrefetchRanges(blob, s, set[:len(set)/2])
+				for _, r := range set {
+					got := make([]byte, r.To-r.From)
+					if err := c.ReadAt(t.Context(), blob, s, got, int64(r.From), Medium); err != nil || !bytes.Equal(got, data[r.From:r.To]) {
+						t.Errorf("the bytes of %v are wrong: %v", r, err)
+					}
+				}
+			}
+		})
+	}
+	readers.Wait()
+	if c.Used() > memory {
+		t.Errorf("%d bytes are used", c.Used())
+	}
+	for c.order.Len() > 0 {
+		c.remove(c.order.Back().Value.(*block))
+	}
+	if c.Used() != 0 || len(c.partial)+len(c.blocks) != 0 {
+		t.Errorf("an empty cache counts %d bytes, and lists %d blobs' spans", c.Used(), len(c.partial))
 	}
 }

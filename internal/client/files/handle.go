@@ -64,6 +64,7 @@ type reader struct {
 	doubts     uint64 // the vnode's count when it was opened; guarded by vnode.mu
 	joined     int64  // the file's Attr.Joined, if a stale server opened it; see joined.go
 	readStreak fetch.Streak
+	readTrail  fetch.Trail
 	locks      locks.Holder
 }
 

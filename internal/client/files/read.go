@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -50,7 +52,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 		if err != nil || end <= off {
 			return 0, err
 		}
-		err = h.gather(ctx, p[:end-off], off, pieces, h.readAhead(off, end))
+		err = h.gather(ctx, p[:end-off], off, pieces, h.readAhead(off, end, pieces))
 		lost, ok := errors.AsType[*lostPiece](err)
 		switch {
 		case err == nil:
@@ -191,6 +193,7 @@ func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
 	dense := density(remote)
+	h.byBlob(slices.DeleteFunc(slices.Clone(remote), dense), func(s *fetch.Source, set ranges.Set) { s.PrefetchRanges(set) })
 	for _, x := range remote {
 		around := block
 		if !dense(x) {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -9,25 +10,38 @@ import (
 
 // readAhead starts to fetch what the reader will want next, as far as the cache has room.
 // It returns the size of block for the read itself.
-func (h *reader) readAhead(off, end int64) (block int64) {
+func (h *reader) readAhead(off, end int64, read []piece) (block int64) {
 	h.vnode.mu.Lock()
 	size := h.vnode.size()
 	h.vnode.mu.Unlock()
 	plan := h.readStreak.Advance(off, end, size)
+	if len(read) == 1 && read[0].isStored() && !plan.Exact {
+		x := read[0]
+		if ahead, following := h.readTrail.Advance(x.blob.Id, x.at, x.off, x.length); following {
+			from := h.source(x.blob)
+			from.PrefetchRuns(from.Readable(ahead))
+			return plan.Block
+		}
+	}
 	if ahead := plan.From - end; plan.Length > 0 && ahead < h.vnode.engine.contents.MostAhead() {
 		if ahead >= fetch.UsualAhead/4 && size-end > fetch.UsualAhead {
 			procs.Expect()
 		}
 		h.fetchInOrder(plan.From, plan.Length)
 	}
-	for _, run := range plan.Strided {
-		pieces, _, _ := h.vnode.locate(int64(run.From), int64(run.To-run.From))
-		for _, x := range pieces {
-			if x.blob != nil && len(x.blob.Inline) == 0 {
-				h.source(x.blob).PrefetchRun(x.at, x.length)
-			}
-		}
+	if len(plan.Strided) == 0 {
+		return plan.Block
 	}
+	var runs []piece
+	for i, run := range plan.Strided {
+		pieces, _, gap := h.vnode.locate(int64(run.From), int64(run.To-run.From))
+		if gap >= 0 { // the reader fetches that page when it gets there
+			h.readStreak.Postpone(len(plan.Strided) - i)
+			break
+		}
+		runs = append(runs, pieces...)
+	}
+	h.byBlob(runs, (*fetch.Source).PrefetchRuns)
 	return plan.Block
 }
 
@@ -37,22 +51,49 @@ func (h *reader) fetchInOrder(from, length int64) {
 		to = gap // the reader fetches that page when it gets there
 	}
 	dense := density(pieces)
+	var sparse []piece
 	for _, x := range pieces {
-		size := blockcache.Small
+		size := blockcache.Medium
 		switch {
-		case x.blob == nil || len(x.blob.Inline) > 0:
+		case !x.isStored():
 			continue
 		case x.length >= blockcache.Large/4:
 			size = blockcache.Large
-		case x.length >= blockcache.Medium/4 || dense(x):
-			size = blockcache.Medium
+		case !dense(x):
+			sparse = append(sparse, x)
+			continue
 		}
 		if !h.source(x.blob).Prefetch(size, x.at, x.length) {
 			to = x.off
 			break
 		}
 	}
+	h.byBlob(sparse, func(s *fetch.Source, set ranges.Set) {
+		if !s.PrefetchRanges(set) {
+			to = min(to, sparse[0].off)
+		}
+	})
 	h.readStreak.Reached(from, max(from, to))
+}
+
+func (p piece) isStored() bool { return p.blob != nil && len(p.blob.Inline) == 0 }
+
+// byBlob gives the ranges that the pieces use of each stored blob. Two pages of a layout have different passes, and so count as two.
+func (h *reader) byBlob(pieces []piece, use func(*fetch.Source, ranges.Set)) {
+	var blobs []*wire.Blob
+	used := map[*wire.Blob][]ranges.Range{}
+	for _, x := range pieces {
+		if !x.isStored() {
+			continue
+		}
+		if used[x.blob] == nil {
+			blobs = append(blobs, x.blob)
+		}
+		used[x.blob] = append(used[x.blob], ranges.Of(uint64(x.at), uint64(x.length)))
+	}
+	for _, blob := range blobs {
+		use(h.source(blob), ranges.New(used[blob]...))
+	}
 }
 
 // density returns a test of whether the pieces use enough of one piece's block

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -23,21 +24,36 @@ type Range struct {
 	Blob           *wire.Blob
 	Offset, Length int64
 	Repair         bool // nobody's save or read waits for it
+
+	// list, if set, is several ranges from Offset on, of Length in all. They fit one request, and so come whole or not at all.
+	list ranges.Set
 }
 
 // ReadAt fills p with verified bytes of the blob, from the nearest copy that can
 // give them. It fails with Damaged if every copy is damaged or missing.
 func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, p []byte, offset int64) error {
-	if grant != nil && c.expired.CompareAndSwap(grant, nil) { // a cache tries twice, and each refusal can take seconds
-		return wire.ErrGrantExpired
-	}
-	cached := c.relays.ReadAt(ctx, grant, ino, blob, p, offset)
-	p, offset = p[cached:], offset+int64(cached)
-	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c, into: p}
+	return c.readPatiently(ctx, Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, p)
+}
+
+func (c *Client) readingInto(from Range, p []byte) *reading {
+	r := &reading{Range: from, client: c, into: p}
 	r.take = func(data []byte) error {
 		r.into = r.into[copy(r.into, data):] // which costs nothing if they are there already
 		return nil
 	}
+	return r
+}
+
+func (c *Client) readPatiently(ctx context.Context, from Range, p []byte) error {
+	grant := from.Grant
+	if grant != nil && c.expired.CompareAndSwap(grant, nil) { // a cache tries twice, and each refusal can take seconds
+		return wire.ErrGrantExpired
+	}
+	if from.list == nil {
+		p = p[c.relays.ReadAt(ctx, grant, from.Ino, from.Blob, p, from.Offset):]
+		from.Offset, from.Length = from.Offset+from.Length-int64(len(p)), int64(len(p))
+	}
+	r := c.readingInto(from, p)
 	fresh := patience{limit: c.opts.Patience / readPatienceDivisor}
 	for left := fresh; ; {
 		began, wanted := time.Now(), r.Length
@@ -89,7 +105,7 @@ type reading struct {
 func (r *reading) round(ctx context.Context) error {
 	for {
 		err := r.tryEach(ctx)
-		if !r.allBad || len(r.Blob.Copies) < 2 || r.Offset%wire.ChecksumBlock+r.Length <= wire.ChecksumBlock {
+		if !r.allBad || len(r.Blob.Copies) < 2 || r.list != nil || r.Offset%wire.ChecksumBlock+r.Length <= wire.ChecksumBlock {
 			return err
 		}
 		end := r.Offset + r.Length
@@ -296,13 +312,18 @@ func (c *Client) readSmall(ctx context.Context, h holder, r Range) ([]byte, erro
 }
 
 func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
-	return &wire.ReadCopy{
+	req := &wire.ReadCopy{
 		Grant:  r.Grant,
 		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
 		Offset: uint64(r.Offset), Length: uint64(r.Length),
 		Pass:   r.Blob.PassFor(uint64(r.Offset), uint64(r.Length)),
 		Repair: r.Repair, Far: int(h.store.Site) != c.site,
 	}
+	if r.list != nil {
+		first := r.list[0]
+		req.Offset, req.Bounds, req.Pass = r.Blob.Size, r.list.Bounds(), r.Blob.PassFor(first.From, first.To-first.From)
+	}
+	return req
 }
 
 // verify checks a chunk that is to be the start of the range.

@@ -3,6 +3,8 @@ package wire
 import (
 	"slices"
 	"sort"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
 // ErrGrantExpired refuses a grant that is too old, or whose clock is known to no server in the store's reach.
@@ -46,4 +48,18 @@ func (g *Grant) MayRead(b *Blob, offset, length uint64) bool {
 // the later layout may no longer use the same parts.
 func (b *Blob) MovedTo(later *Blob) *Blob {
 	return &Blob{Id: b.Id, Size: b.Size, Checksum: b.Checksum, Inline: b.Inline, Passes: b.Passes, Copies: slices.Clip(later.Copies)}
+}
+
+// A ListCost adds up the ranges of one ReadCopy, in order. They are bounded so that the request is short, and so is the disk's work.
+type ListCost struct {
+	Bytes                 uint64
+	ranges, blocks, after uint64 // after is the first checksum block that is not yet counted
+}
+
+// Add reports whether the list may have one more range.
+func (c *ListCost) Add(r ranges.Range) bool {
+	const mostRanges, mostBlocks = 256, 64
+	after := (r.To + ChecksumBlock - 1) / ChecksumBlock
+	c.Bytes, c.ranges, c.blocks, c.after = c.Bytes+r.To-r.From, c.ranges+1, c.blocks+after-max(c.after, r.From/ChecksumBlock), after
+	return c.ranges <= mostRanges && c.blocks <= mostBlocks
 }

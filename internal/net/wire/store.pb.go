@@ -852,14 +852,17 @@ func (x *UploadReply) GetAllow() uint64 {
 
 // ReadCopy asks for a range, which must lie within the blob.
 type ReadCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	Copy          *CopyName              `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	Repair        bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"` // between stores: nobody's save or read waits for it
-	Far           bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`       // the reply crosses the link
-	Pass          *Pass                  `protobuf:"bytes,130,opt,name=pass,proto3" json:"pass,omitempty"`    // one that covers the range
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Grant  *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Copy   *CopyName              `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Repair bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"` // between stores: nobody's save or read waits for it
+	Far    bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`       // the reply crosses the link
+	Pass   *Pass                  `protobuf:"bytes,130,opt,name=pass,proto3" json:"pass,omitempty"`    // one that covers the range
+	// In protocol 8: where each of several ranges begins and ends, in rising order. The pass covers them all, and length is their
+	// sum, which must fit one chunk. offset is then the blob's size, so that a store which knew no lists would refuse.
+	Bounds        []uint64 `protobuf:"varint,80,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +942,13 @@ func (x *ReadCopy) GetFar() bool {
 func (x *ReadCopy) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *ReadCopy) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
 	}
 	return nil
 }
@@ -1605,7 +1615,7 @@ const file_store_proto_rawDesc = "" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
-	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xe1\x01\n" +
+	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xf9\x01\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
@@ -1613,7 +1623,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
 	"\x03far\x18\x06 \x01(\bR\x03far\x12$\n" +
-	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04passJ\x04\b\x14\x10\x15\"\x89\x01\n" +
+	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\x12\x16\n" +
+	"\x06bounds\x18P \x03(\x04R\x06boundsJ\x04\b\x14\x10\x15\"\x89\x01\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\x12\x1d\n" +

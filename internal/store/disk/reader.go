@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
@@ -88,37 +89,44 @@ var blocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // Fill fills p with verified bytes from offset. The range must be in the copy.
 func (r *Reader) Fill(p []byte, offset int64) error {
-	_, err := r.FillSummed(p, offset)
+	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
+		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
+	}
+	_, err := r.FillRanges(p, ranges.Set{ranges.Of(uint64(offset), uint64(len(p)))})
 	return err
 }
 
-// FillSummed also returns the bytes' checksum. For whole blocks that comes from the stored ones, and so covers their time in memory.
-func (r *Reader) FillSummed(p []byte, offset int64) (sum uint32, _ error) {
-	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
-		return 0, wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
+// FillRanges is Fill for several ranges, which fill p one after another. It reads no block twice. It also returns the bytes'
+// checksum. For whole blocks that comes from the stored ones, and so covers their time in memory.
+func (r *Reader) FillRanges(p []byte, set ranges.Set) (sum uint32, err error) {
+	if set.Limit() > uint64(r.Size) || set.Size() != uint64(len(p)) {
+		return 0, wire.Errorf(wire.Invalid, "ranges of %d bytes up to %d, for %d of a blob of %d", set.Size(), set.Limit(), len(p), r.Size)
 	}
 	defer r.set.Waits.End(r.set.Waits.Begin())
-	for len(p) > 0 {
-		skip, n := offset%blockSize, len(p)
-		if offset+int64(n) < r.Size {
-			n -= n % blockSize
-		}
-		var err error
-		if skip == 0 && n > 0 {
-			sum, err = r.readBlocks(sum, p[:n], offset)
-		} else {
-			buffer := blocks.Get().(*[blockSize]byte)
-			block := buffer[:min(blockSize, r.Size-(offset-skip))]
-			if _, err = r.readBlocks(0, block, offset-skip); err == nil {
-				n = copy(p, block[skip:])
+	buffer, held := blocks.Get().(*[blockSize]byte), int64(-1) // the last block of which only a part was wanted
+	defer blocks.Put(buffer)
+	for _, want := range set {
+		for offset, end := int64(want.From), int64(want.To); offset < end; {
+			skip, n := offset%blockSize, end-offset
+			if end < r.Size {
+				n -= n % blockSize
+			}
+			if skip == 0 && n > 0 {
+				sum, err = r.readBlocks(sum, p[:n], offset)
+			} else {
+				block := buffer[:min(blockSize, r.Size-(offset-skip))]
+				if held != offset-skip {
+					held = offset - skip
+					_, err = r.readBlocks(0, block, held)
+				}
+				n = int64(copy(p[:end-offset], block[skip:]))
 				sum = wire.Checksum(sum, block[skip:][:n])
 			}
-			blocks.Put(buffer)
+			if err != nil {
+				return 0, err
+			}
+			p, offset = p[n:], offset+n
 		}
-		if err != nil {
-			return 0, err
-		}
-		p, offset = p[n:], offset+int64(n)
 	}
 	return sum, nil
 }

@@ -1,10 +1,11 @@
 // Package fetch reads saved bytes from the stores, through the client's cache, and fetches ahead of
-// a program that reads a file in order (streak.go) or by strides (stride.go), works through a directory's
+// a program that reads a file in order (streak.go), by strides (stride.go) or along its blobs (trail.go), works through a directory's
 // small files (prefetch.go), or walks a tree (walk.go).
 package fetch
 
 import (
 	"context"
+	"sort"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -67,19 +68,28 @@ func (s *Source) ReadAt(ctx context.Context, p []byte, at int64) error {
 	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)
 }
 
+// ReadRanges implements blockcache.PartialSource.
+func (s *Source) ReadRanges(ctx context.Context, p []byte, set ranges.Set) error {
+	return s.contents.blobs.ReadRanges(ctx, s.grant(ctx), s.ino, s.blob, p, set)
+}
+
 // Readable implements blockcache.PartialSource.
-func (s *Source) Readable(ctx context.Context, within ranges.Range) (parts []ranges.Range) {
-	if s.grant(ctx).MayRead(s.blob, within.From, within.To-within.From) {
-		return nil
+func (s *Source) Readable(within ranges.Range) ranges.Set {
+	passes := s.blob.Passes
+	if len(passes) == 0 || s.blob.PassFor(within.From, within.To-within.From) != nil {
+		return ranges.Set{within}
 	}
-	for _, pass := range s.blob.Passes {
-		for bounds := pass.GetBounds(); len(bounds) >= 2 && bounds[0] < within.To; bounds = bounds[2:] {
-			if bounds[1] > within.From {
-				parts = append(parts, ranges.Range{From: max(bounds[0], within.From), To: min(bounds[1], within.To)})
+	after := sort.Search(len(passes), func(i int) bool { return len(passes[i].Bounds) > 0 && passes[i].Bounds[0] > within.From })
+	var parts []ranges.Range
+	for _, pass := range passes[max(after-1, 0):] {
+		for bounds := pass.GetBounds(); len(bounds) >= 2; bounds = bounds[2:] {
+			if bounds[0] >= within.To {
+				return ranges.New(parts...)
 			}
+			parts = append(parts, ranges.Range{From: max(bounds[0], within.From), To: min(bounds[1], within.To)})
 		}
 	}
-	return parts
+	return ranges.New(parts...)
 }
 
 // Go implements blockcache.Source.
@@ -100,7 +110,10 @@ func (s *Source) Prefetch(blockSize, at, length int64) (hadRoom bool) {
 	return s.contents.cache.Prefetch(s.name(), s, blockSize, at, length)
 }
 
-// PrefetchRun starts to fetch one of a stride's runs.
-func (s *Source) PrefetchRun(at, length int64) {
-	s.contents.cache.PrefetchRun(s.name(), s, blockFor(length), at, length)
+// PrefetchRanges starts to fetch some ranges, and nothing around them.
+func (s *Source) PrefetchRanges(set ranges.Set) (hadRoom bool) {
+	return s.contents.cache.PrefetchRanges(s.name(), s, set)
 }
+
+// PrefetchRuns starts to fetch what a reader will ask for a little at a time.
+func (s *Source) PrefetchRuns(set ranges.Set) { s.contents.cache.PrefetchRuns(s.name(), s, set) }

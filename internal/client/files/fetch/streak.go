@@ -15,6 +15,8 @@ const (
 	aheadStep  = 2 << 20 // planned at once, beyond what the reader has just used up
 	// freeJumps is how many jumps bring the bytes around them, as suits a file's headers and indexes.
 	freeJumps = 32
+	// nearReads is how many times its length a read may be from the last, and yet be in order.
+	nearReads = 16
 )
 
 // A Streak follows a handle's reads, to notice when they are sequential, strided or scattered. It does no I/O.
@@ -31,6 +33,7 @@ type Streak struct {
 type Plan struct {
 	From, Length int64 // in order; Reached must follow, unless the length is zero
 	Strided      []ranges.Range
+	Exact        bool  // the reader keeps exactly to a stride, so that nothing but Strided will be wanted
 	Block        int64 // the least that a miss is to fetch
 }
 
@@ -42,6 +45,11 @@ func (s *Streak) Advance(off, end, size int64) Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	plan := Plan{Strided: s.stride.advance(off, end), Block: blockcache.Medium}
+	if s.stride.skips() {
+		s.next, s.bytes, s.fetched = end, 0, 0
+		plan.Exact, plan.Block = true, blockFor(end-off)
+		return plan
+	}
 	if s.isJump(off, end) {
 		s.next, s.bytes, s.fetched = end, 0, 0
 		if s.jumps++; s.jumps > freeJumps && s.jumps < size/blockcache.Medium {
@@ -50,7 +58,7 @@ func (s *Streak) Advance(off, end, size int64) Plan {
 		return plan
 	}
 	if plan.From, plan.Length = s.inOrder(off, end); s.bytes >= minStreak {
-		plan.Strided = nil // they are close enough to be fetched in order
+		plan.Strided, s.stride.ahead = nil, 0 // they are close enough to be fetched in order
 	}
 	return plan
 }
@@ -67,7 +75,7 @@ func blockFor(length int64) int64 {
 }
 
 // isJump allows for the kernel, which sends a sequential reader's requests several at a time.
-func (s *Streak) isJump(off, end int64) bool { return abs(off-s.next) > 16*min(end-off, 1<<20) }
+func (s *Streak) isJump(off, end int64) bool { return abs(off-s.next) > nearReads*min(end-off, 1<<20) }
 
 func (s *Streak) inOrder(off, end int64) (from, length int64) {
 	s.bytes += max(end-max(s.next, off), 0)
@@ -78,6 +86,13 @@ func (s *Streak) inOrder(off, end int64) (from, length int64) {
 		return 0, 0
 	}
 	return s.fetched, min(window-have, aheadStep+end-off)
+}
+
+// Postpone takes back so many of the last strided runs, which could not be fetched yet.
+func (s *Streak) Postpone(runs int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stride.ahead = max(s.stride.ahead-int64(runs), 0)
 }
 
 // Reached notes how much of that range is being fetched.

@@ -25,6 +25,7 @@ func TestEachPatternOfReadsIsForeseenOrLeftAlone(t *testing.T) {
 	}{
 		{"in order", large, 1 << 20, func(i int64) int64 { return i << 20 }, 1, 1.1},
 		{"a stride", large, page, func(i int64) int64 { return i << 22 }, 3, 1.5},
+		{"one rank's records, among seven ranks'", large, 47008, func(i int64) int64 { return 7 * i * 47008 }, 3, 1.5},
 		{"backwards", large, page, func(i int64) int64 { return (reads - i) << 22 }, 3, 1.5},
 		{"a stride that is rounded to pages", large, 2 * page, func(i int64) int64 { return i * 1038244 / (2 * page) * 2 * page }, 20, 8},
 		{"a stride, with a look at an index before each run", large, page, func(i int64) int64 { return i % 2 * i << 21 }, 4, 1},
@@ -44,7 +45,7 @@ func TestEachPatternOfReadsIsForeseenOrLeftAlone(t *testing.T) {
 			has = has.Union(ranges.New(ranges.Of(uint64(plan.From), uint64(plan.Length))))
 			s.Reached(plan.From, plan.From+plan.Length)
 			for _, run := range plan.Strided {
-				has = has.Union(inBlocks(run, blockFor(int64(run.To-run.From))))
+				has = has.Union(ranges.Set{run})
 			}
 		}
 		for _, r := range has {

@@ -12,6 +12,8 @@ const (
 	maxJitter = 16 << 10
 	// maxStrides is how many runs are fetched ahead, within maxAhead.
 	maxStrides = 256
+	// leastGap is the least between two runs that is worth leaving out.
+	leastGap = 4 << 10
 	// replanEvery is how often an uneven stride is planned again, while it is young.
 	replanEvery = 16
 )
@@ -51,13 +53,28 @@ func (s *stride) advance(off, end int64) (runs []ranges.Range) {
 		return nil
 	}
 	s.last, s.length = off, max(s.length, end-off)
-	for span := s.length + 2*s.jitter; s.ahead < min(2*s.steps, maxStrides, maxAhead/span); {
+	span := s.length + 2*s.jitter
+	most := min(2*s.steps, maxStrides, maxAhead/span)
+	if most-s.ahead < most/8 { // so that many share a request
+		return nil
+	}
+	unit := int64(1)
+	if s.jitter > 0 { // the next miss may be wider than any so far
+		unit = blockFor(span)
+	}
+	for s.ahead < most {
 		s.ahead++
 		if at := off + s.ahead*s.step(); at >= 0 {
-			runs = append(runs, ranges.Of(uint64(max(at-s.jitter, 0)), uint64(span)))
+			from, to := max(at-s.jitter, 0), at-s.jitter+span
+			runs = append(runs, ranges.Range{From: uint64(from / unit * unit), To: uint64((to + unit - 1) / unit * unit)})
 		}
 	}
 	return runs
+}
+
+// skips reports whether the last read kept exactly to a stride that has proved itself, and leaves out a third of the file or more.
+func (s *stride) skips() bool {
+	return s.steps > 2 && s.jitter == 0 && s.recent[0] == s.last && abs(s.step())-s.length >= max(s.length/2, leastGap)
 }
 
 func (s *stride) follows(off int64) bool {

@@ -76,7 +76,7 @@ func (a attrs) wholeACL() acl.List {
 	if a.access != nil {
 		return a.access
 	}
-	return acl.List{{Tag: acl.Owner, ID: acl.NoID}, {Tag: acl.OwningGroup, ID: acl.NoID}, {Tag: acl.Other, ID: acl.NoID}}.WithMode(uint32(a.mode))
+	return acl.OfMode(uint32(a.mode))
 }
 
 // leastOf returns the rights that all the ACL's entries with these tags give.

@@ -66,10 +66,10 @@ func narrow(req *wire.Request) bool {
 	case *wire.Request_Save: // only to ask whether the file is safe
 		return op.Save.EqualVT(&wire.Save{File: op.Save.GetFile(), Brief: true, Restores: true})
 	case *wire.Request_SetAttr:
-		op.SetAttr = &wire.SetAttr{File: op.SetAttr.GetFile(), Change: op.SetAttr.GetChange(), ByName: op.SetAttr.GetByName()}
+		op.SetAttr = &wire.SetAttr{File: op.SetAttr.GetFile(), Change: op.SetAttr.GetChange(), ByName: op.SetAttr.GetByName(), WasMode: op.SetAttr.WasMode}
 	case *wire.Request_SetXattr:
 		o := op.SetXattr
-		op.SetXattr = &wire.SetXattr{File: o.GetFile(), Name: o.GetName(), Value: o.GetValue(), Remove: o.GetRemove(), ByName: o.GetByName()}
+		op.SetXattr = &wire.SetXattr{File: o.GetFile(), Name: o.GetName(), Value: o.GetValue(), Remove: o.GetRemove(), ByName: o.GetByName(), Was: o.Was}
 	case *wire.Request_Create:
 		o := op.Create
 		op.Create = &wire.Create{

@@ -85,6 +85,9 @@ func (c *call) setAttr(op *wire.SetAttr) (result, error) {
 	if err := c.mayChangeAttr(n, change, c.permits(n, mayWrite)); err != nil {
 		return result{}, err
 	}
+	if op.WasMode != nil && *op.WasMode != n.mode {
+		return result{}, wire.Changed
+	}
 	if n.kind() == typeFile && undoneBySave(change) {
 		if err := c.recallWriters(n, change); err != nil {
 			return result{}, err

@@ -136,6 +136,8 @@ func (c *call) mayUseXattr(n *inode, name string, want rights) error {
 		return wire.Invalid
 	case space == "security" && want == mayRead, space != "user" && c.who.Root():
 		return nil
+	case want == mayRead && name == wire.SharesXattr: // whoever may see the ACLs may see what made them
+		return nil
 	case want == mayRead && strings.HasPrefix(name, wire.ContentsXattrs):
 	case space != "user", strings.HasPrefix(name, wire.StateXattrs), n.kind() != typeFile && !n.isDir():
 		return refusal
@@ -201,7 +203,7 @@ func (c *call) listXattr(op *wire.ListXattr) error {
 	}
 	x, err := c.loadXattrs(n)
 	for _, a := range x {
-		hidden := a.describesContents() || a.marksLink() && !c.handlesLinks() || bytes.HasPrefix(a.name, []byte("trusted.")) && !c.who.Root()
+		hidden := a.describesContents() || string(a.name) == wire.SharesXattr || a.marksLink() && !c.handlesLinks() || bytes.HasPrefix(a.name, []byte("trusted.")) && !c.who.Root()
 		if !hidden {
 			c.reply.Names = append(c.reply.Names, a.name)
 		}
@@ -219,6 +221,8 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 		err = c.setACL(n, op)
 	case string(op.Name) == wire.WriteBehindXattr:
 		err = c.choose(n, op)
+	case string(op.Name) == wire.SharesXattr:
+		err = c.noteShares(n, op)
 	default:
 		err = c.setPlainXattr(n, op)
 	}
@@ -311,6 +315,19 @@ func (c *call) setFirstXattrs(n *inode, ops []*wire.SetXattr) error {
 	return c.storeXattrs(n, x)
 }
 
+// aclValue returns what SetXattr.was is compared with.
+func (n *inode) aclValue(isDefault bool) []byte {
+	switch {
+	case isDefault && n.defaults == nil:
+		return nil
+	case isDefault:
+		return n.defaults.Xattr()
+	case n.access == nil:
+		return acl.OfMode(n.mode).Xattr()
+	}
+	return n.access.Xattr()
+}
+
 func (c *call) setACL(n *inode, op *wire.SetXattr) (err error) {
 	var list acl.List
 	if !op.Remove {
@@ -326,6 +343,8 @@ func (c *call) setACL(n *inode, op *wire.SetXattr) (err error) {
 		return wire.AccessDenied
 	case !c.owns(n):
 		return wire.NotPermitted
+	case op.Was != nil && !bytes.Equal(op.Was, n.aclValue(isDefault)):
+		return wire.Changed
 	case isDefault:
 		n.defaults = list
 		return nil

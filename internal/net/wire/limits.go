@@ -39,6 +39,8 @@ const (
 	// WriteBehindXattr is "on" or "off". A directory's owner sets it, for their own changes at and below the directory.
 	// Whoever reads it is told what holds for them there. It is not listed, so no copy inherits it.
 	WriteBehindXattr = StateXattrs + "write-behind"
+	// SharesXattr is a directory's note of whom it is shared with. Its owner sets it, and it gives no right. See package rights.
+	SharesXattr = StateXattrs + "shares"
 	// LinkXattrs starts the names of those without which a link to share a file does not work.
 	LinkXattrs = "user.twinfs-link."
 )

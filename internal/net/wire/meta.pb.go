@@ -4465,7 +4465,8 @@ type SetAttr struct {
 	ByName   bool      `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	LastName *LastName `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"` // with by_name, it is this name that the file must still have
 	// In place of the change, clear the set-ID bits that a write clears, in whatever the mode is by then.
-	ClearSetId    bool `protobuf:"varint,301,opt,name=clear_set_id,json=clearSetId,proto3" json:"clear_set_id,omitempty"`
+	ClearSetId    bool    `protobuf:"varint,301,opt,name=clear_set_id,json=clearSetId,proto3" json:"clear_set_id,omitempty"`
+	WasMode       *uint32 `protobuf:"varint,150,opt,name=was_mode,json=wasMode,proto3,oneof" json:"was_mode,omitempty"` // if set, it fails with Changed unless this is the file's mode. Protocol 7 ignores it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4542,6 +4543,13 @@ func (x *SetAttr) GetClearSetId() bool {
 	return false
 }
 
+func (x *SetAttr) GetWasMode() uint32 {
+	if x != nil && x.WasMode != nil {
+		return *x.WasMode
+	}
+	return 0
+}
+
 // KeepDigests records digests of a file, and fails with Changed unless it still has this generation
 // and ctime. It is only for administrators, and for gateways on behalf of a user who may read the file.
 type KeepDigests struct {
@@ -4605,15 +4613,18 @@ func (x *KeepDigests) GetDigests() []*Digest {
 }
 
 type SetXattr struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	MustCreate    bool                   `protobuf:"varint,4,opt,name=must_create,json=mustCreate,proto3" json:"must_create,omitempty"`
-	MustReplace   bool                   `protobuf:"varint,5,opt,name=must_replace,json=mustReplace,proto3" json:"must_replace,omitempty"`
-	Remove        bool                   `protobuf:"varint,6,opt,name=remove,proto3" json:"remove,omitempty"`
-	ByName        bool                   `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"` // as in SetAttr
-	LastName      *LastName              `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	File        *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Name        []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Value       []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	MustCreate  bool                   `protobuf:"varint,4,opt,name=must_create,json=mustCreate,proto3" json:"must_create,omitempty"`
+	MustReplace bool                   `protobuf:"varint,5,opt,name=must_replace,json=mustReplace,proto3" json:"must_replace,omitempty"`
+	Remove      bool                   `protobuf:"varint,6,opt,name=remove,proto3" json:"remove,omitempty"`
+	ByName      bool                   `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"` // as in SetAttr
+	LastName    *LastName              `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	// For an ACL or SharesXattr. If set, it fails with Changed unless this is the value, or is empty and there is none.
+	// Without an access ACL, a file counts as having the one that says what its mode does. Protocol 7 ignores it.
+	Was           []byte `protobuf:"bytes,150,opt,name=was,proto3,oneof" json:"was,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4700,6 +4711,13 @@ func (x *SetXattr) GetByName() bool {
 func (x *SetXattr) GetLastName() *LastName {
 	if x != nil {
 		return x.LastName
+	}
+	return nil
+}
+
+func (x *SetXattr) GetWas() []byte {
+	if x != nil {
+		return x.Was
 	}
 	return nil
 }
@@ -6308,7 +6326,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06_mtime\"0\n" +
 	"\bLastName\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xf9\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xa7\x02\n" +
 	"\aSetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
@@ -6316,13 +6334,15 @@ const file_meta_proto_rawDesc = "" +
 	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
 	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\x12!\n" +
 	"\fclear_set_id\x18\xad\x02 \x01(\bR\n" +
-	"clearSetId\"p\n" +
+	"clearSetId\x12\x1f\n" +
+	"\bwas_mode\x18\x96\x01 \x01(\rH\x00R\awasMode\x88\x01\x01B\v\n" +
+	"\t_was_mode\"p\n" +
 	"\vKeepDigests\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05ctime\x18\x02 \x01(\x03R\x05ctime\x12+\n" +
-	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\x81\x02\n" +
+	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\xa1\x02\n" +
 	"\bSetXattr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -6332,7 +6352,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
 	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
-	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xa7\x04\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\x12\x16\n" +
+	"\x03was\x18\x96\x01 \x01(\fH\x00R\x03was\x88\x01\x01B\x06\n" +
+	"\x04_was\"\xa7\x04\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -6826,6 +6848,8 @@ func file_meta_proto_init() {
 		(*Request_WatchCommits)(nil),
 	}
 	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[38].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[40].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[41].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}

@@ -1651,6 +1651,10 @@ func (m *SetAttr) CloneVT() *SetAttr {
 	r.ByName = m.ByName
 	r.LastName = m.LastName.CloneVT()
 	r.ClearSetId = m.ClearSetId
+	if rhs := m.WasMode; rhs != nil {
+		tmpVal := *rhs
+		r.WasMode = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1707,6 +1711,11 @@ func (m *SetXattr) CloneVT() *SetXattr {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
+	}
+	if rhs := m.Was; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Was = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -5109,6 +5118,9 @@ func (this *SetAttr) EqualVT(that *SetAttr) bool {
 	if !this.Change.EqualVT(that.Change) {
 		return false
 	}
+	if p, q := this.WasMode, that.WasMode; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if !this.Keep.EqualVT(that.Keep) {
 		return false
 	}
@@ -5192,6 +5204,9 @@ func (this *SetXattr) EqualVT(that *SetXattr) bool {
 		return false
 	}
 	if this.Remove != that.Remove {
+		return false
+	}
+	if p, q := this.Was, that.Was; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	if this.ByName != that.ByName {
@@ -10778,6 +10793,13 @@ func (m *SetAttr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.WasMode != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WasMode))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Change != nil {
 		size, err := m.Change.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -10909,6 +10931,15 @@ func (m *SetXattr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Was != nil {
+		i -= len(m.Was)
+		copy(dAtA[i:], m.Was)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Was)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Remove {
 		i--
@@ -14045,6 +14076,9 @@ func (m *SetAttr) SizeVT() (n int) {
 		l = m.Change.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WasMode != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WasMode))
+	}
 	if m.Keep != nil {
 		l = m.Keep.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -14111,6 +14145,10 @@ func (m *SetXattr) SizeVT() (n int) {
 	}
 	if m.Remove {
 		n += 2
+	}
+	if m.Was != nil {
+		l = len(m.Was)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ByName {
 		n += 3
@@ -25360,6 +25398,26 @@ func (m *SetAttr) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasMode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasMode = &v
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Keep", wireType)
@@ -25810,6 +25868,40 @@ func (m *SetXattr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Remove = bool(v != 0)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Was", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Was = append(m.Was[:0], dAtA[iNdEx:postIndex]...)
+			if m.Was == nil {
+				m.Was = []byte{}
+			}
+			iNdEx = postIndex
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ByName", wireType)

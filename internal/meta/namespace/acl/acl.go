@@ -86,6 +86,11 @@ func Parse(xattr []byte) (List, error) {
 	return list, nil
 }
 
+// OfMode returns the list that says what nine permission bits do.
+func OfMode(mode uint32) List {
+	return List{{Tag: Owner, ID: NoID}, {Tag: OwningGroup, ID: NoID}, {Tag: Other, ID: NoID}}.WithMode(mode)
+}
+
 // Compare orders entries as they appear in a list.
 func Compare(a, b Entry) int { return cmp.Or(cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID)) }
 

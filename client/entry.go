@@ -116,7 +116,7 @@ func (e *Entry) Xattr(ctx context.Context, attribute string) (value []byte, err 
 
 func (e *Entry) xattr(ctx context.Context, name []byte) ([]byte, error) {
 	get := &wire.GetXattr{File: e.at.ref, Name: name}
-	reply, err := e.at.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: get}})
+	reply, err := e.at.read(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: get}})
 	return reply.GetData(), err
 }
 

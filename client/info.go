@@ -28,6 +28,9 @@ func (i *Info) Size() int64 { return int64(i.attr.GetSize()) }
 // Mode returns the type and permissions.
 func (i *Info) Mode() fs.FileMode { return fileMode(i.attr.GetMode()) }
 
+// PermissionBits returns the mode's twelve bits of permissions, as chmod(2) takes them.
+func (i *Info) PermissionBits() uint32 { return i.attr.GetMode() &^ syscall.S_IFMT }
+
 // ModTime returns when the contents last changed.
 func (i *Info) ModTime() time.Time { return time.Unix(0, i.attr.GetMtime()) }
 

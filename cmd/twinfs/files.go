@@ -73,8 +73,7 @@ func (a *app) commandOnGrid(cmd *cobra.Command, run func(ctx context.Context, c 
 }
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
-	umask := syscall.Umask(0) // it can be read only by setting it
-	syscall.Umask(umask)
+	umask := currentUmask()
 	if agent.From(ctx) != nil {
 		return client.Dial(ctx, "", client.Options{RefuseStale: refuseStale, Umask: fs.FileMode(umask)})
 	}
@@ -118,6 +117,11 @@ func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *c
 		return nil
 	}
 	return cmd
+}
+
+func hasPath(err error) bool {
+	_, has := errors.AsType[*fs.PathError](err)
+	return has
 }
 
 // eachPath goes on past a failure that concerns one path, as the system's commands do, and fails in the end.

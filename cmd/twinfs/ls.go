@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/paths"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 func init() { register(groupFiles, lsCommand) }
@@ -22,7 +23,7 @@ func lsCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ls [PATH...]",
 		Short:   "List directories on the grid",
-		Long:    "List directories on the grid. In order of name, entries are shown as they arrive.",
+		Long:    "List directories on the grid. In order of name, entries are shown as they arrive.\nOwners are shown by the grid's names, on a mount's paths too.",
 		Example: "  twinfs ls -lh /results\n  twinfs ls -aR /results\n  twinfs ls --json /results | jq -r .name",
 	}
 	var l lister
@@ -40,18 +41,26 @@ func lsCommand(a *app) *cobra.Command {
 	flags.BoolVarP(&l.reverse, "reverse", "r", false, "reverse the order")
 	flags.BoolP("one-per-line", "1", false, "as always")
 	flags.BoolVar(&l.json, "json", false, "print every entry as a line of JSON")
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		if len(args) == 0 {
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if len(args) == 0 && agent.From(ctx) != nil {
+			args = []string{"."}
+		} else if len(args) == 0 {
 			args = []string{"/"}
+		}
+		args, refusals, err := a.gridPaths(ctx, args, func(local string) bool { return !l.itself && followsLinkToDir(local) }, l.recursive)
+		if err != nil {
+			return err
 		}
 		l.printer = a.newPrinter(ctx, cmd, c, l.format)
 		defer l.names.close()
 		l.headings = (len(args) > 1 || l.recursive) && !l.json
-		for _, arg := range args {
-			l.note(l.list(ctx, gridPath(arg)))
+		for i, arg := range args {
+			if l.note(refusals[i]); refusals[i] == nil {
+				l.note(a.withShownPath(l.list(ctx, gridPath(arg))))
+			}
 		}
 		return l.finish()
-	})
+	}), a.agentOfPaths)
 }
 
 // A lister is one run of ls.
@@ -66,7 +75,7 @@ type lister struct {
 // list shows a directory's entries, or anything else by itself.
 func (l *lister) list(ctx context.Context, name string) error {
 	if !l.itself {
-		dir, err := l.client.OpenDir(ctx, name)
+		dir, err := openDir(ctx, l.client, name)
 		if err == nil {
 			return l.listDir(ctx, dir, name)
 		} else if !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist) {
@@ -77,12 +86,12 @@ func (l *lister) list(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return l.print(ctx, name, name, info)
+	return l.print(ctx, name, l.shown(name), info)
 }
 
 func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) error {
 	if l.headings {
-		l.heading(name)
+		l.heading(l.shown(name))
 	}
 	var below []*client.Info
 	for info, err := range l.sorted(dir.ReadDir(ctx, ".")) {

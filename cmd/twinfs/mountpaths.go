@@ -20,7 +20,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/history"
 )
 
-// The commands cp, sync, rm, du, find and stat take a mount's paths from a user who has no credential.
+// The commands that work on files, such as cp, rm and chmod, take a mount's paths from a user who has no credential.
 // They then work through that mount's agent, with the rights that the mount gives the user.
 
 // orOnMount has a file command go through the mount that choose returns, if any.
@@ -55,18 +55,23 @@ func (a *app) agentOfPaths(ctx context.Context, written []string) (*agent.Client
 // commandOnEachPath is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's, as by eachPath.
 func (a *app) commandOnEachPath(cmd *cobra.Command, last linkRule, walks bool, run func(ctx context.Context, c *client.Client, name string) error) *cobra.Command {
 	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		args, refusals, err := a.gridPaths(ctx, args, last, walks)
-		if err != nil {
-			return err
-		}
-		return eachPath(cmd, args, func(name string) error {
-			refusal := refusals[0]
-			if refusals = refusals[1:]; refusal != nil {
-				return refusal
-			}
-			return run(ctx, c, name)
-		})
+		return a.eachPathOf(ctx, cmd, args, last, walks, func(_, name string) error { return run(ctx, c, name) })
 	}), a.agentOfPaths)
+}
+
+// eachPathOf is eachPath, for the paths that gridPaths returns.
+func (a *app) eachPathOf(ctx context.Context, cmd *cobra.Command, written []string, last linkRule, walks bool, run func(written, name string) error) error {
+	meant, refusals, err := a.gridPaths(ctx, written, last, walks)
+	if err != nil {
+		return err
+	}
+	return eachPath(cmd, meant, func(name string) error {
+		arg, refusal := written[0], refusals[0]
+		if written, refusals = written[1:], refusals[1:]; refusal != nil {
+			return refusal
+		}
+		return run(arg, name)
+	})
 }
 
 // gridPaths returns the grid's paths for those that a user wrote. To a mount's user, a path without twinfs: is a local one.
@@ -128,6 +133,17 @@ func gridPathThrough(through *agent.Client, local string, last linkRule) (string
 		return strings.TrimSuffix(name, "/") + "/", nil
 	}
 	return name, nil
+}
+
+// openDir is Client.OpenDir, for a path from gridPaths. On a mount, a final link that is still there leads to no directory by
+// the kernel's reckoning, though it might from the grid's root.
+func openDir(ctx context.Context, c *client.Client, name string) (*client.Dir, error) {
+	if agent.From(ctx) != nil {
+		if info, err := c.Lstat(ctx, name); err == nil && info.Type() == fs.ModeSymlink {
+			return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.ENOTDIR}
+		}
+	}
+	return c.OpenDir(ctx, name)
 }
 
 // isSymlink reports whether the last name of a local path is a symbolic link, even if slashes follow it.

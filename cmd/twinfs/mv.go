@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 func init() { register(groupFiles, mvCommand) }
@@ -28,10 +31,13 @@ func mvCommand(a *app) *cobra.Command {
 		if slices.ContainsFunc(args, func(p string) bool { return onGrid(p) != onGrid(args[0]) }) {
 			return errors.New("only some paths start with twinfs:, but mv works within the grid; to move files in or out, use `twinfs cp`")
 		}
-		return nil
+		return refuseLinksAsDirs(args[:len(args)-1])
 	}
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		sources, dest := args[:len(args)-1], gridPath(args[len(args)-1])
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		sources, dest, err := a.pathsOfMove(ctx, args)
+		if err != nil {
+			return err
+		}
 		flagged := c.StaleAnswers()
 		move, err := planMove(ctx, cmd, c, sources, dest)
 		if c.StaleAnswers() != flagged || errors.Is(err, client.ErrStale) { // look-ups give up on a failover before a rename would
@@ -42,12 +48,54 @@ func mvCommand(a *app) *cobra.Command {
 			return err
 		}
 		return move()
-	})
+	}), a.agentOfPaths)
+}
+
+// pathsOfMove returns the grid's paths for mv's arguments.
+func (a *app) pathsOfMove(ctx context.Context, args []string) (sources []string, dest string, err error) {
+	last := len(args) - 1
+	sources, refusals, err := a.gridPaths(ctx, args[:last], takesLink, true)
+	if err = cmp.Or(err, cmp.Or(refusals...)); err != nil {
+		return nil, "", err
+	}
+	dests, refusals, err := a.gridPaths(ctx, args[last:], followsLinkToDir, false)
+	if err = cmp.Or(err, cmp.Or(refusals...)); err != nil {
+		return nil, "", err
+	}
+	for i, source := range sources {
+		if through := agent.From(ctx); through != nil && !onGrid(args[i]) {
+			if path.Clean(gridPath(source)) == through.GridPath(".") {
+				return nil, "", fmt.Errorf("%s is the top of the mount; name what is in it", args[i])
+			} else if err := checkLocalTarget(args[i], args[last]); err != nil {
+				return nil, "", err
+			}
+		}
+	}
+	return sources, gridPath(dests[0]), nil
+}
+
+// checkLocalTarget refuses what only the kernel can see: a link that leads by a local path to the file that it would replace,
+// and a name on which something is mounted.
+func checkLocalTarget(source, target string) error {
+	if followsLinkToDir(target) {
+		target += "/" + path.Base(source)
+	}
+	replaced, err := os.Lstat(target)
+	if err != nil {
+		return nil // the rename will say, if that matters
+	}
+	if moved, err := os.Stat(source); err == nil && os.SameFile(moved, replaced) {
+		return fmt.Errorf("%s and %s are the same file; choose another destination, or remove one name", source, target)
+	}
+	if _, below, found := agent.Locate(target); !isSymlink(target) && (!found || below == ".") {
+		return fmt.Errorf("something is mounted on %s; choose another destination", target)
+	}
+	return nil
 }
 
 // planMove changes nothing. It returns what is to be done, unless it fails.
 func planMove(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dest string) (func() error, error) {
-	_, err := c.OpenDir(ctx, dest)
+	_, err := openDir(ctx, c, dest)
 	notDir := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 	if notDir && len(sources) == 1 && !strings.HasSuffix(dest, "/") {
 		source := gridPath(sources[0])

@@ -56,6 +56,7 @@ func (p *printer) print(ctx context.Context, path, label string, info *client.In
 		return err
 	} else if p.as.json {
 		d.Path = p.shown(path)
+		d.nameOwners(p.names, info)
 		return writeJSON(p.out, d)
 	}
 	label = human.Printable(label)
@@ -66,7 +67,10 @@ func (p *printer) print(ctx context.Context, path, label string, info *client.In
 	if p.as.humanSizes {
 		size = human.ShortBytes(d.Size)
 	}
-	user, group := p.owners(info)
+	user, group := strconv.Itoa(d.UID), strconv.Itoa(d.GID)
+	if !p.as.numeric {
+		user, group = p.owners(info)
+	}
 	_, err = fmt.Fprintf(p.out, "%-10s %3d %-8s %-8s %12s %s %s\n", unixMode(info.Mode()), d.Links, user, group, size, d.Modified.Format("2006-01-02 15:04"), label)
 	return err
 }
@@ -74,9 +78,6 @@ func (p *printer) print(ctx context.Context, path, label string, info *client.In
 // owners returns the names of a file's user and group, or their numbers if they have none.
 func (p *printer) owners(info *client.Info) (user, group string) {
 	user, group = strconv.Itoa(info.UID()), strconv.Itoa(info.GID())
-	if p.as.numeric {
-		return user, group
-	}
 	return cmp.Or(p.names.name("user", uint32(info.UID())), user), cmp.Or(p.names.name("group", uint32(info.GID())), group)
 }
 
@@ -144,6 +145,8 @@ type fileDescription struct {
 	Mode       string    `json:"mode"`
 	UID        int       `json:"uid"`
 	GID        int       `json:"gid"`
+	User       string    `json:"user,omitempty"` // the grid's name
+	Group      string    `json:"group,omitempty"`
 	Links      int       `json:"links"`
 	Inode      uint64    `json:"inode"`
 	Modified   time.Time `json:"modified"`
@@ -165,6 +168,10 @@ func describeFile(ctx context.Context, c *client.Client, name string, info *clie
 		d.Target, err = c.Readlink(ctx, name)
 	}
 	return d, err
+}
+
+func (d *fileDescription) nameOwners(names *ownerNames, info *client.Info) {
+	d.User, d.Group = names.name("user", uint32(info.UID())), names.name("group", uint32(info.GID()))
 }
 
 // typeWord is a file's type in JSON.

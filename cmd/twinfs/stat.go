@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ func statCommand(a *app) *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.commandOnEachPath(cmd, func(string) bool { return *follow }, false, func(ctx context.Context, c *client.Client, name string) error {
+	show := func(ctx context.Context, c *client.Client, names *ownerNames, name string) error {
 		stat := c.Lstat
 		if *follow {
 			stat = c.Stat
@@ -34,6 +35,7 @@ func statCommand(a *app) *cobra.Command {
 			return err
 		}
 		d, err := describeFile(ctx, c, name, info)
+		d.nameOwners(names, info)
 		switch d.Path = a.shown(d.Path); {
 		case err != nil:
 		case *asJSON:
@@ -42,7 +44,12 @@ func statCommand(a *app) *cobra.Command {
 			err = d.writeFields(cmd.OutOrStdout())
 		}
 		return err
-	})
+	}
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		names := a.ownerNames(ctx)
+		defer names.close()
+		return a.eachPathOf(ctx, cmd, args, func(string) bool { return *follow }, false, func(_, name string) error { return show(ctx, c, names, name) })
+	}), a.agentOfPaths)
 }
 
 func (d fileDescription) writeFields(w io.Writer) error {
@@ -56,6 +63,9 @@ func (d fileDescription) writeFields(w io.Writer) error {
 	field("size", d.Size)
 	field("mode", d.Mode)
 	field("owner", fmt.Sprintf("%d:%d", d.UID, d.GID))
+	if d.User+d.Group != "" {
+		field("names", cmp.Or(d.User, "-")+":"+cmp.Or(d.Group, "-"))
+	}
 	field("modified", d.Modified.Format(time.RFC3339Nano))
 	if d.Type == "file" {
 		field("generation", d.Generation)

@@ -94,7 +94,7 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		m.expect(localAda, top, "twinfs trash off home", failed, "administrator")
 		m.expect(localAda, "/", "twinfs trash restore "+top+"/home/ada/diary; cat "+top+"/home/ada/diary", ok, "precious")
 		m.expect(localAda, top, "twinfs ls /", failed, "!admin.pem")
-		m.expect(localAda, top, "twinfs ls / --config "+g.ConfigPath(), failed, "no credential", "!admin.pem")
+		m.expect(localAda, top, "twinfs cat /home/ada/diary --config "+g.ConfigPath(), failed, "no credential", "!admin.pem")
 	})
 	t.Run("the quick commands take a mount's paths", func(t *testing.T) {
 		quickCommandsOnAMount(machine{t, m.bin}, g.AddMount(gridtest.South, "--credential=harwell", "--protect-sticky"))

@@ -27,8 +27,10 @@ func (s *Server) translate(w http.ResponseWriter, r *http.Request) {
 	pairs := s.o.IDs.AsMounted()
 	find := map[string]func(uint32) (uint32, bool){
 		"grid-uid": pairs.GridUID, "grid-gid": pairs.GridGID, "local-uid": pairs.LocalUID, "local-gid": pairs.LocalGID,
-		"shown-user":  func(id uint32) (uint32, bool) { return s.o.IDs.LocalUID(id), true },
-		"shown-group": func(id uint32) (uint32, bool) { return s.o.IDs.LocalGID(id), true },
+		"shown-user":    func(id uint32) (uint32, bool) { return s.o.IDs.LocalUID(id), true },
+		"written-user":  orNone(s.o.IDs.GridUID),
+		"written-group": orNone(s.o.IDs.GridGID),
+		"shown-group":   func(id uint32) (uint32, bool) { return s.o.IDs.LocalGID(id), true },
 	}[r.PathValue("to")]
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 32)
 	if find == nil || err != nil {
@@ -38,6 +40,13 @@ func (s *Server) translate(w http.ResponseWriter, r *http.Request) {
 	var t translation
 	t.ID, t.Found = find(uint32(id))
 	_ = json.NewEncoder(w).Encode(t) // the caller may have gone
+}
+
+func orNone(find func(uint32) (uint32, error)) func(uint32) (uint32, bool) {
+	return func(id uint32) (uint32, bool) {
+		other, err := find(id)
+		return other, err == nil
+	}
 }
 
 // translate takes a number that the mount cannot be asked about to have no counterpart, which fails its file's copy.
@@ -74,4 +83,16 @@ func (c *Client) ShownOwner(kind string, grid int) (int, error) {
 		return 0, fmt.Errorf("the mount on %s does not say how it shows the %s %d; mount it again", c.Mount.Dir, kind, grid)
 	}
 	return int(shown), nil
+}
+
+// WrittenOwner is the inverse of ShownOwner: it returns what a chown or an ACL on the mount would mean by a number.
+func (c *Client) WrittenOwner(kind string, local uint32) (uint32, error) {
+	grid, found := c.translate("grid-"+kind[:1]+"id", local) // a mount of release 0.4.0 answers only this
+	if !found {
+		grid, found = c.translate("written-"+kind, local)
+	}
+	if !found {
+		return 0, fmt.Errorf("the grid does not know this machine's %s %d; give one of the grid's names, or ask its administrator to map that %[1]s", kind, local)
+	}
+	return grid, nil
 }

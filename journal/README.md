@@ -347,3 +347,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
 - [458. Starved servers](458-starved-servers.md).
 - [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
+- [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).

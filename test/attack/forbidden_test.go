@@ -155,7 +155,8 @@ func (g *target) recorded(t *testing.T, file, words string) (text string) {
 // is tried without a change here.
 func (g *target) callEverything(t *testing.T, credential string) {
 	forClients := map[protoreflect.FullName]bool{
-		"twinfs.v1.Meta.Calls": credential != "guest", "twinfs.v1.Store.Calls": true, "twinfs.v1.Store.Upload": true, "twinfs.v1.Store.Ping": true,
+		"twinfs.v1.Meta.Calls": credential != "guest", "twinfs.v1.Store.Calls": true, "twinfs.v1.Store.Ping": true,
+		"twinfs.v1.Store.Upload": true, "twinfs.v1.Store.Lane": true,
 	}
 	nodes := []string{primary, "southmere-meta2", "northgate-store1", "witness"}
 	if credential == "guest" {

@@ -58,6 +58,8 @@ type Injector struct {
 	stopped  map[string]int64 // when each store that has been killed or stopped had ended
 	err      error
 
+	hasSlowed bool
+
 	// As the present fault began:
 	primary, home, away string // home is the lease holder's site
 	epoch               uint64
@@ -363,8 +365,11 @@ func (n *Injector) allow(a Allowance) {
 // undo ends every fault, but does not start the clients that were killed.
 func (n *Injector) undo(ctx context.Context) error {
 	servers := []string{n.grid.Sites[0], n.grid.Sites[1], witness}
-	return errors.Join(n.cluster.Heal(ctx), n.cluster.SetLink(ctx, n.link), n.cluster.BreakDisk(ctx, faultfs.None, servers...),
-		n.cluster.Slow(ctx, lab.Slowness{}, servers...),
+	var slow error
+	if n.hasSlowed { // the last release's lab, which runs a grid in mid-upgrade, has no such command
+		slow = n.cluster.Slow(ctx, lab.Slowness{}, servers...)
+	}
+	return errors.Join(slow, n.cluster.Heal(ctx), n.cluster.SetLink(ctx, n.link), n.cluster.BreakDisk(ctx, faultfs.None, servers...),
 		n.cluster.Do(ctx, lab.Resume, slices.Concat(servers, n.relays(), names(n.killable))...), n.do(ctx, lab.Start, slices.Concat(servers, n.relays())))
 }
 

@@ -24,6 +24,7 @@ var slownesses = []lab.Slowness{
 func (n *Injector) anySlowness() lab.Slowness { return slownesses[n.random.IntN(len(slownesses))] }
 
 func (n *Injector) slow(s lab.Slowness, targets ...string) {
+	n.hasSlowed = true
 	n.Step(fmt.Sprint("slow ", strings.Join(targets, " "), " to ", s), func() error { return n.cluster.Slow(n.ctx, s, targets...) })
 }
 

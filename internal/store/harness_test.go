@@ -79,6 +79,8 @@ type node struct {
 	packSyncs    atomic.Int64
 	syncTakes    atomic.Int64 // nanoseconds, for a pack
 
+	idleBeats, busyBeats atomic.Int64 // heartbeats without a time for streams, and with one
+
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 
 	noRoomForMilestones    atomic.Bool // not even in place
@@ -173,7 +175,11 @@ func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 		n.shown.Store(upkeep.GetRegister().Milestone)
 		reply.Incarnation = n.incarnation.Add(1)
 	case upkeep.GetHeartbeat() != nil:
-		reply.Register = n.forget.Swap(false)
+		if reply.Register = n.forget.Swap(false); upkeep.GetHeartbeat().GetTimes().GetStreams() > 0 {
+			n.busyBeats.Add(1)
+		} else {
+			n.idleBeats.Add(1)
+		}
 	case upkeep.GetReport() != nil:
 		if r.report(upkeep.GetReport()); r.slowReports.Load() {
 			<-ctx.Done()

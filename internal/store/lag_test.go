@@ -111,3 +111,26 @@ func TestAnUploadWaitsIfEveryStoreWouldDeclineIt(t *testing.T) {
 		t.Errorf("it has the receipts %v", u.GetReceipts())
 	}
 }
+
+// Both a stream's decline and a store's mark go by these times.
+func TestX4540AStreamsWritesAndItsCommitAreTimed(t *testing.T) {
+	r := newRig(t, 0, 1)
+	isTimed := func(what string, work func()) {
+		busy := make([]int64, len(r.nodes))
+		for i, n := range r.nodes {
+			idle := n.idleBeats.Load()
+			r.eventually("the store has told of all earlier work", func() bool { return n.idleBeats.Load() > idle })
+			busy[i] = n.busyBeats.Load()
+		}
+		work()
+		for i, n := range r.nodes {
+			r.eventually("a heartbeat has the time of "+what, func() bool { return n.busyBeats.Load() > busy[i] })
+		}
+	}
+	data := random(4 * storeclient.PartSize)
+	source := newSpool(data, len(data))
+	var saved func() *wire.Upload
+	isTimed("the writes", func() { saved = r.saving(source) })
+	isTimed("the commit", source.finish)
+	r.expectCopies(saved(), data, 0, 1)
+}

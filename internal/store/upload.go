@@ -112,7 +112,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 // personOf counts a forwarded upload against the client that it came from.
 func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.GetHolder()).For(h.User) }
 
-// A digestWriter builds a copy whose receipt will have its digest.
+// A digestWriter builds a copy whose receipt will have its digest, and times the disk's part in that.
 type digestWriter struct {
 	*disk.Writer
 	digest *digester
@@ -124,28 +124,30 @@ func (s *server) create(blob disk.Blob) digestWriter {
 }
 
 func (w digestWriter) Write(p []byte) (n int, err error) {
-	w.digest.add(p, func() {
-		defer w.gauge.End(w.gauge.Begin())
-		n, err = w.Writer.Write(p)
-	})
+	w.digest.add(p, func() { n, err = w.writeTimed(p) })
 	return n, err
 }
 
 func (w digestWriter) writeCounted(bytes transport.Buffer) (err error) {
-	w.digest.addCounted(bytes, func() { _, err = w.Writer.Write(bytes.ReadOnlyData()) })
+	w.digest.addCounted(bytes, func() { _, err = w.writeTimed(bytes.ReadOnlyData()) })
 	return err
+}
+
+func (w digestWriter) writeTimed(p []byte) (int, error) {
+	if len(p) > 0 { // a paused upload's empty parts say nothing of the disk
+		defer w.gauge.End(w.gauge.Begin())
+	}
+	return w.Writer.Write(p)
+}
+
+func (w digestWriter) Commit() (disk.Copy, error) {
+	defer w.gauge.End(w.gauge.Begin())
+	return w.Writer.Commit()
 }
 
 func (w digestWriter) Close() {
 	w.Writer.Close()
 	w.digest.catchUp(0)
-}
-
-func (s *server) commit(w digestWriter) (*wire.Receipt, error) {
-	start := w.gauge.Begin()
-	c, err := w.Commit()
-	w.gauge.End(start)
-	return s.receiptWith(w.digest.sum(), c, err)
 }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the
@@ -370,5 +372,6 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	if _, sum := w.Sum(); sum != from.Blob.GetChecksum() {
 		return nil, sourceError{errChecksum}
 	}
-	return s.commit(w)
+	c, err := w.Commit()
+	return s.receiptWith(w.digest.sum(), c, err)
 }

@@ -41,7 +41,7 @@ One new test in `test/caching` failed once under load. It allowed no request at 
 - `twinfs immutable`, and a mount of one frozen tree. Entry 490 says what they need.
 - Any lending in live trees.
 - Where the kernel checks permissions, a `stat` still costs a round trip for each busy directory on its path (487).
-- A revocation or a deletion does not empty the kernel's cache. Its names run out within 5 s (490).
+- Emptying the kernel's cache at a revocation or a deletion. [Entry 571](571-breaking-reads-and-small-saves.md) has since added that.
 - Not run: an older kernel, the race detector, a directory of a million names, a grid that is halfway through an upgrade, and the main job at full size.
 
 **Next:** run those, and all of `.ci/run`. Then build `twinfs immutable` on `kernelcache.Loan`.

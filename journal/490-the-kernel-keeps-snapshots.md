@@ -17,6 +17,8 @@ A possibly stale answer is not lent. A flag on the path into a snapshot covers a
 
 ## Terms, and not recalls
 
+*[Entry 571](571-breaking-reads-and-small-saves.md) has since added the emptying. The terms remain, for a mount that is frozen or cut off.*
+
 The plan was to lend for ever, and to empty the kernel's cache at a revocation or a deletion. That was not built, for three reasons, all reasoned:
 
 - A frozen mount can send nothing, so the exposure would have no bound.

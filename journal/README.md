@@ -346,3 +346,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
 - [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
 - [458. Starved servers](458-starved-servers.md).
+- [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.

@@ -3,6 +3,7 @@ package caching
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"runtime"
@@ -130,5 +131,52 @@ func TestWhatTheKernelKeepsOfASnapshotLetsNobodyIn(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		})
+	}
+}
+
+// No term ends a listing that the kernel has kept, so only the mount's message can.
+func TestX4560AnOpenDirectoryOfASnapshotIsEmptiedToo(t *testing.T) {
+	gridtest.Long(t)
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	const bob = 5002
+	g := start(t)
+	top, _ := project(t, g)
+	fill(t, top, "old", 1, 3, 10)
+	mount := g.AddMount(gridtest.South, "--allow-other")
+	for _, end := range []struct {
+		snapshot string
+		do       func()
+		want     error
+	}{
+		{"deleted", func() { g.Run("snapshot", "delete", "/p", "deleted") }, unix.ESTALE},
+		{"closed", func() { must(t, os.Chmod(top, 0o700)) }, unix.EACCES},
+	} {
+		g.Run("snapshot", "create", "/p", end.snapshot)
+		root := openPath(t, mount)
+		var dir *os.File
+		must(t, as(bob, func() error {
+			fd, err := unix.Openat(root, "p/"+wire.SnapshotsDir+"/"+end.snapshot+"/d0", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			dir = os.NewFile(uintptr(fd), "d0")
+			return err
+		}))
+		defer dir.Close()
+		list := func() error {
+			_, rewound := dir.Seek(0, io.SeekStart)
+			_, err := dir.Readdirnames(0)
+			return errors.Join(rewound, err)
+		}
+		must(t, errors.Join(as(bob, list), statAs(bob, int(dir.Fd()), "f000000")))
+		end.do()
+		gridtest.Eventually(t, "the end of the listing", func() error {
+			if err := as(bob, list); !errors.Is(err, end.want) {
+				return fmt.Errorf("in the snapshot that is %s, it gives: %w", end.snapshot, err)
+			}
+			return nil
+		})
+		if err := statAs(bob, int(dir.Fd()), "f000000"); err != end.want { // names go before listings
+			t.Errorf("a name in the snapshot that is %s: %v", end.snapshot, err)
+		}
 	}
 }

@@ -47,6 +47,7 @@ func (m *fakeMachine) Ended() <-chan struct{}             { return m.ended }
 func (m *fakeMachine) StepAside(uint64)                   {}
 func (m *fakeMachine) Replied(uint64) <-chan struct{}     { return nil }
 func (m *fakeMachine) UnlessBlocked(call func())          { call() }
+func (m *fakeMachine) ExpireName(uint64, string)          {}
 func (m *fakeMachine) Prune([]uint64)                     {}
 func (m *fakeMachine) Drain(context.Context, uint64) bool { return true }
 func (m *fakeMachine) Exited(uint32) bool                 { return false }

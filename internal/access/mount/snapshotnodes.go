@@ -50,12 +50,12 @@ func (n *snapshotNode) isList() bool { return n.key.snapshot == wire.SnapshotLis
 // isStale reports whether the node's last look-up was possibly stale, or the last path into its snapshot. The kernel may have spared the steps between.
 func (n *snapshotNode) isStale() bool { return n.stale.Load() || n.of != nil && n.of.stalePath.Load() }
 
-// kind returns that of a reply about the node, given what it would be if the node surely never changed.
-func (n *snapshotNode) kind(lasting kernelcache.Kind) kernelcache.Kind {
+// kind returns that of a reply that has the node's attributes.
+func (n *snapshotNode) kind() kernelcache.Kind {
 	if n.isList() || n.isStale() {
 		return kernelcache.Past
 	}
-	return lasting
+	return kernelcache.Snapshot
 }
 
 // A knownSnapshot is one of which the kernel has some nodes.
@@ -86,6 +86,22 @@ func (t *snapshotTable) get(id uint64) *snapshotNode {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.byID[id]
+}
+
+// of returns the nodes of one snapshot.
+func (t *snapshotTable) of(snapshot uint64) (dirs, others []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, n := range t.byID {
+		switch {
+		case n.key.snapshot != snapshot:
+		case n.found.Load().Mode&syscall.S_IFMT == syscall.S_IFDIR:
+			dirs = append(dirs, id)
+		default:
+			others = append(others, id)
+		}
+	}
+	return dirs, others
 }
 
 // remember counts one more reference by the kernel, to a file that was reached through a project's top.

@@ -62,7 +62,7 @@ func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.
 
 // statOf shows one link for the list, which tells find not to count on that number.
 func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
-	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: n.kind(kernelcache.Snapshot).Terms()}
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: n.kind().Terms()}
 	if n.isList() {
 		shown.links = 1
 	}
@@ -73,7 +73,7 @@ func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
 // the file for one that has merely vanished, and readdir would end a listing in silence.
 func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	dir := s.nodes.get(c.nodeID)
-	step := kernelcache.Step{By: c.caller(), Began: leaseclock.Now()}
+	step := kernelcache.Step{By: c.caller(), Began: leaseclock.Now(), In: dir.id, Name: name}
 	if !dir.isList() {
 		step.Dir = dir.found.Load()
 	}
@@ -106,11 +106,25 @@ func (s *snapshots) lookup(c *call, name string) (stat, error) {
 
 // loanOf returns a new loan of the snapshot that has some top.
 func (s *snapshots) loanOf(top *wire.Ref) *kernelcache.Loan {
-	return s.fs.cache.NewLoan(func(ctx context.Context, who *wire.Caller) bool {
-		reply, err := s.fs.router.Do(ctx, &wire.Request{Caller: who, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: top}}})
-		return err == nil && !reply.Stale
-	})
+	return s.fs.cache.NewLoan(snapshotLender{s, top})
 }
+
+type snapshotLender struct {
+	*snapshots
+	top *wire.Ref
+}
+
+var errMayBeStale = errors.New("the answer is possibly stale")
+
+func (l snapshotLender) Admit(ctx context.Context, who *wire.Caller) error {
+	reply, err := l.fs.router.Do(ctx, &wire.Request{Caller: who, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: l.top}}})
+	if reply.GetStale() {
+		return errMayBeStale
+	}
+	return err
+}
+
+func (l snapshotLender) Nodes() (dirs, others []uint64) { return l.nodes.of(l.top.Snapshot) }
 
 func (s *snapshots) stat(c *call, _ bool) (stat, error) {
 	n := s.nodes.get(c.nodeID)
@@ -196,6 +210,7 @@ func (f snapshotFile) read(c *call, t transfer, into []byte) (int, error) {
 type snapshotStream struct {
 	dir    *snapshotNode
 	losses leases.Mark
+	lent   kernelcache.Terms
 
 	mu     sync.Mutex
 	cursor cursor
@@ -203,10 +218,14 @@ type snapshotStream struct {
 
 // openDir checks the right to list by fetching the first page.
 func (s *snapshots) openDir(c *call) (listing, error) {
-	stream := &snapshotStream{dir: s.nodes.get(c.nodeID)}
+	dir, began := s.nodes.get(c.nodeID), leaseclock.Now()
+	stream := &snapshotStream{dir: dir, lent: kernelcache.Past.Terms()}
 	stream.losses = s.fs.router.Leases().Losses().Mark()
 	if err := stream.list(c, dots, func(dirEntry) bool { return false }); err != nil {
 		return nil, err
+	}
+	if !dir.isList() {
+		stream.lent = dir.of.loan.OpenListing(kernelcache.Step{By: c.caller(), Began: began, Stale: dir.isStale()})
 	}
 	return stream, nil
 }
@@ -220,7 +239,7 @@ func (s *snapshotStream) list(c *call, offset uint64, add func(dirEntry) bool) e
 	if offset < dots {
 		add(dirEntry{"..", unix.S_IFDIR, c.fs.narrow(s.dir.parentNumber.Load())})
 	}
-	if offset < dots && s.dir.isList() {
+	if offset < dots && (s.dir.isList() || s.dir.of.loan.Withdrawn()) {
 		s.cursor.rewind()
 	}
 	return s.cursor.list(max(offset, dots)-dots,
@@ -247,9 +266,12 @@ func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry,
 	return reply.Entries, reply.More, nil
 }
 
-func (s *snapshotStream) terms() kernelcache.Terms {
-	return s.dir.kind(kernelcache.SnapshotListing).Terms()
-}
+func (s *snapshotStream) terms() kernelcache.Terms { return s.lent }
 
 func (s *snapshotStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
-func (s *snapshotStream) release()           {}
+
+func (s *snapshotStream) release() {
+	if !s.dir.isList() {
+		s.dir.of.loan.CloseListing()
+	}
+}

@@ -321,6 +321,20 @@ func (d *Device) DropPages(node uint64, r ranges.Range) {
 	d.send(message[:])
 }
 
+// ExpireName has the kernel ask again before it next uses a name, or its absence. It waits for the
+// look-ups that are under way in the directory. The kernel must have CAP_HAS_EXPIRE_ONLY.
+func (d *Device) ExpireName(dir uint64, name string) {
+	const invalidateEntry, headers = 3, 32
+	message := make([]byte, headers+len(name)+1)
+	native.PutUint32(message[0:], uint32(len(message)))
+	native.PutUint32(message[4:], invalidateEntry)
+	native.PutUint64(message[16:], dir)
+	native.PutUint32(message[24:], uint32(len(name)))
+	native.PutUint32(message[28:], fuse.EXPIRE_ONLY)
+	copy(message[headers:], name)
+	d.send(message)
+}
+
 // Grow raises the size that the kernel has for a node, if that is smaller. It may wait for
 // the last page.
 //

@@ -110,7 +110,7 @@ func (k Inode) AwaitRun(thread uint32) (sleep string) {
 
 // VoidReplies has the kernel ignore the size in the reply to any request that it has made so far.
 func (k Inode) VoidReplies() {
-	k.c.mount.kernel.DropPages(k.n.ID, ranges.Range{From: ranges.End - 1, To: ranges.End}) // where no file has a page
+	k.c.mount.kernel.DropPages(k.n.ID, noPages)
 }
 
 // overlaying returns a function that brings some attributes up to this mount's unsaved work, and gives their size.

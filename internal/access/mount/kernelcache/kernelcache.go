@@ -35,6 +35,7 @@ type Kernel interface {
 	StepAside(unique uint64)
 	Replied(unique uint64) <-chan struct{} // nil if a reply takes effect as it is made
 	DropPages(node uint64, r ranges.Range)
+	ExpireName(dir uint64, name string)
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
 	AwaitPages(ctx context.Context, node uint64, reads bool)
@@ -79,6 +80,7 @@ type Mount struct {
 	direct          bool // the kernel keeps a write past the page cache in order with stores to its pages
 	awaitsWriteBack bool // a page counts as being written back until the mount has answered
 	unlocksWritten  bool // whole pages are not locked while they are written through the cache
+	expiresNames    bool // it can give a name back without detaching what is mounted there, or breaking getcwd
 
 	mapped   mappedNodes
 	dropping sync.WaitGroup // see dropWritten and shrink
@@ -108,6 +110,7 @@ func (m *Mount) Attach(kernel Kernel, locking Locking) {
 	settings := kernel.Settings()
 	m.kernel = kernel
 	m.direct = m.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	m.expiresNames = settings.Flags64()&fuse.CAP_HAS_EXPIRE_ONLY != 0
 	m.unlocksWritten = locking.UnlocksWritten
 	m.awaitsWriteBack = m.direct && locking.AwaitsWriteBack
 }

@@ -21,24 +21,43 @@ import (
 //
 // The third is for programs that are inside already. It needs no message to the kernel, and so holds while the mount is frozen.
 // Without its "every", a user who is still allowed would keep refilling the cache for one who is not.
-// Opens are never lent. See journal/490-the-kernel-keeps-snapshots.md.
+// A mount that is running does not wait for the term: see takeback.go. Opens are never lent. See journal/490-the-kernel-keeps-snapshots.md.
 const (
-	// LoanTerm is how long a program that is inside a snapshot may still see names and attributes, once it could not enter again.
+	// LoanTerm is how long a program that is inside a snapshot may still see names, if the mount cannot learn that it has been shut out.
 	LoanTerm = 5 * time.Second
 	// maxBorrowers bounds the users of one snapshot who are remembered. With more, nothing is lent.
 	maxBorrowers = 4096
+	// maxLent bounds the names that are remembered, to be taken back. No more are lent.
+	maxLent = 1 << 20
 )
+
+// A Lender is the mount's side of one snapshot.
+type Lender interface {
+	// Admit returns nil if a user surely may enter the snapshot just now.
+	Admit(context.Context, *wire.Caller) error
+	// Nodes returns those that the kernel has of it.
+	Nodes() (dirs, others []uint64)
+}
 
 // A Loan is what the kernel may keep of one snapshot. It lasts for as long as the kernel has any of the snapshot's nodes.
 type Loan struct {
-	mount *Mount
-	admit func(context.Context, *wire.Caller) bool
+	mount  *Mount
+	lender Lender
 
 	mu        sync.Mutex
 	borrowers map[string]*borrower
 	crowded   bool
-	checking  bool
-	nextCheck time.Time
+	names     []lentName // in the order that they were lent
+	lastLent  time.Time
+	listings  int  // open directories
+	withdrawn bool // a borrower has been refused, so nothing is lent
+	watched   bool
+}
+
+type lentName struct {
+	dir  uint64
+	name string
+	at   time.Time
 }
 
 type borrower struct {
@@ -46,15 +65,17 @@ type borrower struct {
 	allowed time.Time // when it last surely was
 }
 
-// NewLoan takes a function that reports whether a user surely may enter the snapshot just now.
-func (m *Mount) NewLoan(admit func(context.Context, *wire.Caller) bool) *Loan {
-	return &Loan{mount: m, admit: admit, borrowers: map[string]*borrower{}}
+// NewLoan returns one of which nothing has been lent.
+func (m *Mount) NewLoan(lender Lender) *Loan {
+	return &Loan{mount: m, lender: lender, borrowers: map[string]*borrower{}}
 }
 
 // A Step is a look-up in a snapshot, or of its top, that a server or the mount's cache has allowed.
 type Step struct {
 	By    *wire.Caller
-	Began time.Time  // by leaseclock
+	Began time.Time // by leaseclock
+	In    uint64    // the directory's node
+	Name  string
 	Dir   *wire.Attr // nil for the top
 	Found *wire.Attr // nil if the name is free
 	Stale bool       // the answer possibly is, or the path to it
@@ -62,15 +83,50 @@ type Step struct {
 
 // Terms returns those of the step's reply.
 func (l *Loan) Terms(s Step) (terms Terms) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	now := leaseclock.Now()
-	left := l.enter(s, now).Add(LoanTerm).Sub(now)
-	if s.Stale || left <= 0 {
-		return Terms{}
+	if terms.Attrs = l.lend(s, now); terms.Attrs == 0 {
+		return terms
 	}
-	if terms.Attrs = left; s.Dir != nil && l.mount.showsAnyone(s.Dir, s.Found) {
-		terms.Name = left
+	if s.Dir != nil && l.mount.expiresNames && l.mount.showsAnyone(s.Dir, s.Found) && len(l.names) < maxLent {
+		terms.Name, l.names = terms.Attrs, append(l.names, lentName{s.In, s.Name, now})
 	}
 	return terms
+}
+
+// OpenListing returns the terms of a directory's open, which is a Step with no name. CloseListing must follow.
+func (l *Loan) OpenListing(s Step) Terms {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listings++
+	if l.lend(s, leaseclock.Now()); s.Stale || l.withdrawn || l.crowded {
+		return Past.Terms()
+	}
+	return snapshotListing.Terms()
+}
+
+// CloseListing is told of its release.
+func (l *Loan) CloseListing() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listings--
+}
+
+// lend is the third rule. It returns for how long the step's reply may be kept.
+func (l *Loan) lend(s Step, now time.Time) time.Duration {
+	allAllowed := l.enter(s, now)
+	if s.Stale || l.crowded {
+		return 0
+	}
+	if !l.watched {
+		l.watched = l.mount.workers.Spawn(l.watch)
+	}
+	if l.withdrawn {
+		return 0
+	}
+	l.lastLent = now
+	return max(allAllowed.Add(LoanTerm).Sub(now), 0)
 }
 
 // showsAnyone is the second rule. The mount refuses some users a planted file, and a directory that they could not enter.
@@ -87,8 +143,6 @@ func (m *Mount) showsAnyone(dir, found *wire.Attr) bool {
 
 // enter notes the step's user, and returns when all users were last known to be allowed in.
 func (l *Loan) enter(s Step, now time.Time) (allAllowed time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	key := fmt.Sprint(s.By.GetUid(), s.By.GetGid(), s.By.GetGroups(), s.By.GetDoubtedLocal())
 	b := l.borrowers[key]
 	if l.crowded = l.crowded || b == nil && len(l.borrowers) == maxBorrowers; l.crowded {
@@ -107,34 +161,5 @@ func (l *Loan) enter(s Step, now time.Time) (allAllowed time.Time) {
 			allAllowed = b.allowed
 		}
 	}
-	if !s.Stale && !l.checking && now.Sub(allAllowed) > LoanTerm/2 && !now.Before(l.nextCheck) {
-		l.checking = l.mount.workers.Spawn(l.check)
-	}
 	return allAllowed
-}
-
-// check asks about the users who have been quiet, so that no call waits for another user's answer.
-func (l *Loan) check(ctx context.Context) {
-	l.mu.Lock()
-	var quiet []*borrower
-	for _, b := range l.borrowers {
-		if leaseclock.Now().Sub(b.allowed) > LoanTerm/4 {
-			quiet = append(quiet, b)
-		}
-	}
-	l.mu.Unlock()
-	for _, b := range quiet {
-		began := leaseclock.Now()
-		if !l.admit(ctx, b.caller) {
-			break
-		}
-		l.mu.Lock()
-		if b.allowed.Before(began) {
-			b.allowed = began
-		}
-		l.mu.Unlock()
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.checking, l.nextCheck = false, leaseclock.Now().Add(LoanTerm/10)
 }

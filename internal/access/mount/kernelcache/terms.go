@@ -25,10 +25,10 @@ const (
 	Found                // a finder's open
 	Past                 // an earlier version, a deleted file, a list of snapshots, or a possibly stale answer about a snapshot
 	Snapshot             // a file of a snapshot, or the attributes of a directory there
-	SnapshotListing      // an open of such a directory
+	snapshotListing      // an open of such a directory
 )
 
-// Terms decides every time-out and flag that the mount gives, but for a look-up in a snapshot: see Loan.
+// Terms decides every time-out and flag that the mount gives, but for a look-up or a listing in a snapshot: see Loan.
 func (kind Kind) Terms() Terms {
 	switch kind {
 	case Live: // without the flag the kernel would drop pages that are current, and that may be pinned
@@ -39,7 +39,7 @@ func (kind Kind) Terms() Terms {
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	case Snapshot: // whoever has the node is given its attributes with no check
 		return Terms{Attrs: LoanTerm, OpenFlags: fuse.FOPEN_KEEP_CACHE}
-	case SnapshotListing:
+	case snapshotListing:
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_CACHE_DIR}
 	default:
 		return Terms{}

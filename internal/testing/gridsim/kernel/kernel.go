@@ -102,6 +102,13 @@ func (k *Kernel) DropPages(node uint64, r ranges.Range) {
 	}
 }
 
+// ExpireName ends the term of a name.
+func (k *Kernel) ExpireName(dir uint64, name string) {
+	if n := k.inodes[dir]; n != nil && n.children[name] != nil {
+		n.children[name].until = time.Time{}
+	}
+}
+
 // Grow raises a node's size.
 func (k *Kernel) Grow(node, size uint64) {
 	if n := k.inodes[node]; n != nil {

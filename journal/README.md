@@ -348,3 +348,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [458. Starved servers](458-starved-servers.md).
 - [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
 - [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).
+- [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.

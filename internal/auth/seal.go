@@ -42,6 +42,7 @@ const (
 	forOpen
 	forSnapshot
 	forCursor
+	forSurvey
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -260,6 +261,14 @@ func (s *Seal) OpenCursor(sealed []byte) (cursor []byte, ok bool) {
 		}
 	}
 	return nil, false
+}
+
+// SurveyTags returns the secret numbers that stand for a part of a tree, one for each fact that a survey proves.
+func (s *Seal) SurveyTags(part []byte) (tags [3]uint64) {
+	for fact := range tags {
+		tags[fact] = s.short(forSurvey, string(part), uint64(fact))
+	}
+	return tags
 }
 
 // OpenProof returns the proof that holder has been allowed to open an inode.

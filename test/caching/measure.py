@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times reading at a centre, on a grid that it starts and removes.
 
-usage: measure.py TWINFS snapshot TREE | busy | huge ENTRIES... | shuffled
+usage: measure.py TWINFS snapshot TREE | immutable TREE | freeze FILES DIRS | busy | huge ENTRIES... | shuffled
 
 TREE is a folder that has a copy of the package numpy, for the Python that runs this.
 """
@@ -25,6 +25,7 @@ from pathlib import Path
 
 LIMIT = 20  # seconds for one command
 PAST_A_LOAN = 6  # seconds
+USER = 5001
 
 
 def twinfs(*args: str | Path) -> str:
@@ -90,6 +91,74 @@ def snapshot(mounts: Path, tree: str) -> None:
                 print(f"{job}, {place}: first, again, after a pause, ms:", *(f"{t:.0f}" for t in times))
     finally:
         subprocess.run(["umount", bound], check=True)
+
+
+LOADER = """
+import os, sys, time
+names = [os.path.join(d, f) for d, _, files in os.walk(sys.argv[1]) for f in files]
+names = [n for n in names if os.path.getsize(n) < 16384]
+began = time.monotonic()
+for name in names * 3:
+    fd = os.open(name, os.O_RDONLY)
+    os.read(fd, 16384)
+    os.close(fd)
+print((time.monotonic() - began) * 1e6 / len(names) / 3)
+"""
+REREADER = """
+import os, sys, time
+fd, began = os.open(sys.argv[1] + "/large", os.O_RDONLY), time.monotonic()
+while os.read(fd, 4096):
+    pass
+print((time.monotonic() - began) * 1e3)
+"""
+
+
+def as_user(*command: str | Path, **environment: str) -> tuple[float, str]:
+    """Returns a command's milliseconds, and what it printed."""
+    began = time.monotonic()
+    done = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, user=USER, group=USER, extra_groups=[], cwd="/", env=environment)
+    return (time.monotonic() - began) * 1000, done.stdout
+
+
+def immutable(mounts: Path, tree: str) -> None:
+    """An ordinary user reads another's tree, in each place by turns."""
+    (Path(tree) / "large").write_bytes(random.randbytes(64 << 20))
+    (mounts / "northgate/home/ada").mkdir(parents=True)
+    for name in ("env", "live"):
+        twinfs("cp", "-a", tree, mounts / "northgate/home/ada" / name)
+    twinfs("immutable", "on", "/home/ada/env")
+    jobs: dict[str, Callable[[Path], float]] = {
+        "import, ms": lambda top: as_user(sys.executable, "-B", "-c", "import numpy", PYTHONPATH=str(top), OPENBLAS_NUM_THREADS="1")[0],
+        "ls -lR, ms": lambda top: as_user("/bin/ls", "-lR", top)[0],
+        "open, read and close, µs": lambda top: float(as_user(sys.executable, "-c", LOADER, top)[1]),
+        "64 MiB by 4 KiB, ms": lambda top: float(as_user(sys.executable, "-c", REREADER, top)[1]),
+    }
+    own, bound, shared = mounts / "own", mounts / "bound", mounts / "shared"
+    bound.mkdir()
+    with extra_mount(own, "--allow-other", "--subdir", "/home/ada/env"), extra_mount(shared, "--allow-other"):
+        subprocess.run(["mount", "--bind", shared / "home/ada/env", bound], check=True)
+        places = {"local": Path(tree), "own mount": own, "bind": bound, "full path": shared / "home/ada/env", "live": shared / "home/ada/live"}
+        try:
+            for job, run in jobs.items():
+                rounds = [{place: (run(top), run(top))[1] for place, top in places.items()} for _ in range(5)]
+                local = statistics.median(r["local"] for r in rounds)
+                for place in places:
+                    times = [r[place] for r in rounds]
+                    print(f"{job}, {place}: median {statistics.median(times):.1f}, worst {max(times):.1f}, {statistics.median(times) / local:.2f} times local")
+        finally:
+            subprocess.run(["umount", bound], check=True)
+
+
+def freeze(mounts: Path, files: str, dirs: str) -> None:
+    with tempfile.TemporaryDirectory() as source:
+        for i in range(int(files) // 10):
+            os.makedirs(f"{source}/d{i % max(int(dirs) // 10, 1)}", exist_ok=True)
+            os.mknod(f"{source}/d{i % max(int(dirs) // 10, 1)}/result-{i:09}.dat")
+        (mounts / "northgate/tree").mkdir()
+        for tenth in range(10):
+            twinfs("cp", "-r", source, f"twinfs:/tree/{tenth}")
+    for _ in range(3):
+        print("on, off, ms:", *(f"{shell_ms(f'{sys.argv[1]} immutable {verb} {mounts}/plain/tree', mounts):.0f}" for verb in ("on", "off")))
 
 
 def keep_changing(path: Path, creates: bool, stop: multiprocessing.synchronize.Event) -> None:
@@ -187,6 +256,7 @@ def extra_mount(point: Path, *flags: str) -> Iterator[None]:
 
 def main() -> None:
     grid = Path(tempfile.mkdtemp())
+    grid.chmod(0o755)
     os.environ["TWINFS_CONFIG"] = str(grid / "cluster.toml")
     mounts = grid / "mnt"
     with (
@@ -194,7 +264,7 @@ def main() -> None:
         extra_mount(mounts / "plain"),
         extra_mount(mounts / "other"),
     ):
-        {"snapshot": snapshot, "busy": busy, "huge": huge, "shuffled": shuffled}[sys.argv[2]](mounts, *sys.argv[3:])
+        {"snapshot": snapshot, "immutable": immutable, "freeze": freeze, "busy": busy, "huge": huge, "shuffled": shuffled}[sys.argv[2]](mounts, *sys.argv[3:])
     shutil.rmtree(grid)
 
 

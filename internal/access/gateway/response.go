@@ -102,6 +102,7 @@ var statuses = map[wire.Kind]struct {
 	wire.Unauthorized: {http.StatusUnauthorized, ""},
 	wire.AccessDenied: {http.StatusForbidden, ""},
 	wire.NotPermitted: {http.StatusForbidden, ""},
+	wire.Immutable:    {http.StatusForbidden, "immutable"},
 	wire.NotSupported: {http.StatusForbidden, ""},
 	wire.NotFound:     {http.StatusNotFound, ""},
 	wire.NotDirectory: {http.StatusNotFound, ""},

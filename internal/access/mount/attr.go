@@ -15,8 +15,10 @@ import (
 
 // live is the tree as it is now. Its changes are in liveChanges.
 type live struct {
-	fs   *fileSystem
-	past *past // which is found inside it
+	fs *fileSystem
+	// These are found inside it.
+	past      *past
+	snapshots *snapshots
 }
 
 // liveChanges is the half of live that changes something.

@@ -37,6 +37,7 @@ type fileSystem struct {
 
 	journals  closedJournals
 	submounts submounts
+	frozen    *frozenRoot // nil unless the mount is of an immutable tree
 
 	kernelJudges bool // it checks permissions too
 
@@ -75,6 +76,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		inodes:       machine,
 		sites:        o.Sites,
 		agent:        o.Agent,
+		frozen:       o.frozen,
 		log:          o.Log,
 		allowUnseen:  o.AllowUnseen,
 		kernelJudges: o.DefaultPermissions,

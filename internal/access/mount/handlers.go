@@ -19,15 +19,17 @@ type handlers struct {
 	live, past, snapshots, finder vfs
 	files                         handleTable[file]
 	streams                       handleTable[listing]
+	unopenedFiles                 spareOpens[file]
+	unopenedDirs                  spareOpens[listing]
 }
 
 func newHandlers(fs *fileSystem) *handlers {
 	past := &past{fs: fs}
-	live := &live{fs, past}
-	snapshots := &snapshots{fs: fs}
+	snapshots := newSnapshots(fs)
+	live := &live{fs, past, snapshots}
 	return &handlers{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs,
-		live: withSnapshots{live, snapshots}, past: past, snapshots: snapshots, finder: finderTree{live},
+		live: withSnapshots{live}, past: past, snapshots: snapshots, finder: finderTree{live},
 	}
 }
 
@@ -39,7 +41,7 @@ func (h *handlers) Admits(from fuse.Caller) bool { return h.fs.admits(from.Pid, 
 // treeOf returns the tree that answers a caller about some nodes.
 func (h *handlers) treeOf(pid uint32, node, other uint64) vfs {
 	switch {
-	case inSnapshot(node), inSnapshot(other):
+	case inSnapshot(node), inSnapshot(other), h.fs.frozen != nil:
 		return h.snapshots
 	case (node|other)&pastBit != 0:
 		return h.past

@@ -47,12 +47,34 @@ func (h *handlers) file(id uint64) file {
 func (h *handlers) onFile(cancel <-chan struct{}, in *fuse.InHeader, id uint64, p patience, do func(*call, file) error) fuse.Status {
 	c, _ := h.begin(cancel, in, p)
 	defer c.end()
+	if id == unopened {
+		return h.status(h.unopenedFiles.use(c, h.openUnasked, file.release, func(f file) error { return do(c, f) }))
+	}
 	return h.status(do(c, h.file(id)))
+}
+
+// onDir is onFile for a directory.
+func (h *handlers) onDir(cancel <-chan struct{}, in *fuse.InHeader, id uint64, p patience, do func(*call, listing) error) fuse.Status {
+	c, tree := h.begin(cancel, in, p)
+	defer c.end()
+	if id == unopened {
+		release := func(stream listing, _ *call) { stream.release() }
+		return h.status(h.unopenedDirs.use(c, tree.openDir, release, func(stream listing) error { return do(c, stream) }))
+	}
+	return h.status(do(c, h.streams.get(id)))
+}
+
+func (h *handlers) openUnasked(c *call) (file, error) {
+	f, _, err := h.snapshots.open(c, unix.O_RDONLY)
+	return f, err
 }
 
 func (h *handlers) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
+	if h.fs.doesWithout(fuse.CAP_NO_OPEN_SUPPORT) {
+		return fuse.ENOSYS
+	}
 	f, terms, err := tree.open(c, in.Flags)
 	if err == nil {
 		out.Fh, out.OpenFlags = h.files.add(f), terms.OpenFlags
@@ -128,6 +150,9 @@ func (h *handlers) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 }
 
 func (h *handlers) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if h.fs.frozen != nil {
+		return fuse.ENOSYS
+	}
 	return h.onFile(cancel, &in.InHeader, in.Fh, untilKilled, func(c *call, f file) error { return f.flush(c, in.LockOwner) })
 }
 
@@ -145,12 +170,17 @@ func (h *handlers) Releasing(handle uint64) {
 func (h *handlers) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 	c, _ := h.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	h.files.remove(in.Fh).release(c)
+	if in.Fh != unopened {
+		h.files.remove(in.Fh).release(c)
+	}
 }
 
 func (h *handlers) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
+	if h.fs.doesWithout(fuse.CAP_NO_OPENDIR_SUPPORT) {
+		return fuse.ENOSYS
+	}
 	stream, err := tree.openDir(c)
 	if err == nil {
 		out.Fh, out.OpenFlags = h.streams.add(stream), stream.terms().OpenFlags
@@ -159,17 +189,15 @@ func (h *handlers) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 }
 
 func (h *handlers) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	c, _ := h.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	return h.status(h.streams.get(in.Fh).list(c, in.Offset, func(e dirEntry) bool {
-		return out.AddDirEntry(fuse.DirEntry{Name: e.name, Mode: e.mode, Ino: e.stIno})
-	}))
+	return h.onDir(cancel, &in.InHeader, in.Fh, untilCtrlC, func(c *call, stream listing) error {
+		return stream.list(c, in.Offset, func(e dirEntry) bool {
+			return out.AddDirEntry(fuse.DirEntry{Name: e.name, Mode: e.mode, Ino: e.stIno})
+		})
+	})
 }
 
 func (h *handlers) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	c, _ := h.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	return h.status(h.streams.get(in.Fh).sync(c))
+	return h.onDir(cancel, &in.InHeader, in.Fh, untilKilled, func(c *call, stream listing) error { return stream.sync(c) })
 }
 
 func (h *handlers) ReleaseDir(in *fuse.ReleaseIn) {

@@ -116,8 +116,9 @@ type Options struct {
 	// Mounted, if set, is called once the directory can be used.
 	Mounted func()
 
-	root   *wire.Attr // of Root, unless that is the grid's own
-	toRoot *stalePath // nil unless a stale server found that
+	root   *wire.Attr  // of Root, unless that is the grid's own
+	frozen *frozenRoot // nil unless that is immutable
+	toRoot *stalePath  // nil unless a stale server found that
 }
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
@@ -130,6 +131,10 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if o.root, o.toRoot, err = findRoot(ctx, o); err != nil {
 		return err
 	}
+	if o.frozen, err = findFrozenRoot(ctx, o); err != nil {
+		return err
+	}
+	o.ReadOnly = o.ReadOnly || o.frozen != nil
 	fs := newFileSystem(o, machine)
 	if fs.linux, err = runningRelease(); err != nil {
 		return err
@@ -231,7 +236,7 @@ func kernelOptions(o Options) *fuse.MountOptions {
 			return fuse.EIO
 		},
 	}
-	kernelcache.Negotiate(options)
+	kernelcache.Negotiate(options, o.frozen.needsNoOpens())
 	// This makes the kernel check permissions itself. Without it ACLs pass as attributes.
 	if o.DefaultPermissions {
 		options.ExtraCapabilities |= fuse.CAP_POSIX_ACL

@@ -56,6 +56,9 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	if err != nil {
 		return stat{}, inDir(err)
 	}
+	if attr.FrozenAs != 0 {
+		return l.snapshots.enterFrozen(c, dir, attr.FrozenRef(), stale)
+	}
 	if apart, err := fs.rights.checkSpecial(c, attr); err != nil {
 		return stat{}, inDir(err)
 	} else if apart {

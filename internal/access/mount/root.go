@@ -23,12 +23,7 @@ func findRoot(ctx context.Context, o Options) (*wire.Attr, *stalePath, error) {
 	if len(lookup.Names) == 0 {
 		return nil, nil, nil
 	}
-	var groups []uint32
-	gids, _ := os.Getgroups() // without them the user merely has fewer rights
-	for _, gid := range gids {
-		groups = append(groups, uint32(gid))
-	}
-	find := &wire.Request{Caller: o.IDs.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), groups), Op: &wire.Request_Lookup{Lookup: lookup}}
+	find := &wire.Request{Caller: mounter(o), Op: &wire.Request_Lookup{Lookup: lookup}}
 	reply, err := o.Router.DoBeforeChange(ctx, find)
 	if errors.Is(err, wire.ReadOnly) { // the last resort, since the mount is of no use if the directory proves to have been replaced
 		reply, err = o.Router.Do(ctx, find)
@@ -47,6 +42,15 @@ func findRoot(ctx context.Context, o Options) (*wire.Attr, *stalePath, error) {
 		return reply.Attr, &stalePath{caller: find.Caller, dir: lookup.Dir, name: strings.Trim(o.Root, "/"), ino: reply.Attr.Ino, length: 1}, nil
 	}
 	return reply.Attr, nil, nil
+}
+
+func mounter(o Options) *wire.Caller {
+	var groups []uint32
+	gids, _ := os.Getgroups() // without them the user merely has fewer rights
+	for _, gid := range gids {
+		groups = append(groups, uint32(gid))
+	}
+	return o.IDs.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), groups)
 }
 
 // restrictions returns the options that the kernel enforces by itself.

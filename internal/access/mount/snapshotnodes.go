@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -62,7 +63,8 @@ func (n *snapshotNode) kind() kernelcache.Kind {
 type knownSnapshot struct {
 	loan      *kernelcache.Loan
 	stalePath atomic.Bool
-	nodes     int // guarded by the table's lock
+	immutable atomic.Bool // it is that of an immutable tree, which may have been thawed
+	nodes     int         // guarded by the table's lock
 }
 
 // snapshotKey is all that tells one snapshotNode from another.
@@ -132,6 +134,13 @@ func (t *snapshotTable) remember(top uint64, a *wire.Attr, newLoan func(top *wir
 	n.lookups++
 	n.found.Store(a)
 	return n
+}
+
+// makeRoot gives a node the id of the mount's root, by which the kernel knows it for good.
+func (t *snapshotTable) makeRoot(n *snapshotNode) {
+	delete(t.byID, n.id)
+	n.id, n.lookups = wire.RootIno, math.MaxInt64
+	t.byID[n.id] = n
 }
 
 func (t *snapshotTable) forget(id, lookups uint64) {

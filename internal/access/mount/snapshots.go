@@ -14,7 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// snapshots serves wire.SnapshotsDir and all below it, read-only. The servers resolve those names and judge all rights.
+// snapshots serves wire.SnapshotsDir and all below it, and immutable trees, read-only. The servers resolve those names and judge all rights.
 //
 // It has nodes of its own because a file has the same inode in a snapshot as in the present. In the live tree,
 // the two would share pages, locks and unsaved bytes. See journal/245-snapshots-through-every-way-in.md.
@@ -24,10 +24,7 @@ type snapshots struct {
 }
 
 // withSnapshots is the live tree, with the way into the snapshots.
-type withSnapshots struct {
-	*live
-	snapshots *snapshots
-}
+type withSnapshots struct{ *live }
 
 func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 	if name != wire.SnapshotsDir {
@@ -45,10 +42,14 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(top.Ino, list, nil)
-	n.parentNumber.Store(wire.ShownIno(top.Ino))
-	n.stale.Store(stale || stalePath)
-	return s.statOf(n, list), nil
+	return s.foundList(list, wire.ShownIno(top.Ino), stale || stalePath), nil
+}
+
+func (s *snapshots) foundList(list *wire.Attr, parentNumber uint64, stale bool) stat {
+	n := s.nodes.remember(list.Ino, list, nil)
+	n.parentNumber.Store(parentNumber)
+	n.stale.Store(stale)
+	return s.statOf(n, list)
 }
 
 func lookUpIn(who *wire.Caller, dir *wire.Ref, name string) *wire.Request {
@@ -86,6 +87,9 @@ func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	}
 	if err != nil {
 		return stat{}, err
+	}
+	if step.Found.Snapshot == wire.SnapshotList { // of a project that is frozen
+		return s.foundList(step.Found, dir.found.Load().ShownIdentity(), step.Stale), nil
 	}
 	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), step.Found)
 	if err != nil {
@@ -157,9 +161,13 @@ func (s *snapshots) readlink(c *call) ([]byte, error) {
 func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := s.nodes.get(c.nodeID)
 	a := n.found.Load()
-	switch value := n.stateXattr(c, a, name, room, n.isStale()); {
+	switch value := n.stateXattr(c, a, name, room, n.isStale() || name == staleXattr && n.mayBeThawed(c)); {
 	case value != nil:
 		return value, nil
+	case s.fs.agentXattr(name) != nil:
+		return s.fs.agentXattr(name), nil
+	case s.fs.frozen.supportsNo(name):
+		return nil, errno(unix.ENOTSUP)
 	case name == sitesXattr:
 		reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: a.Ref(), Sites: true}}})
 		return c.fs.siteList(wire.Sites(reply.GetLayout().GetSites())), err
@@ -170,6 +178,9 @@ func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
 }
 
 func (s *snapshots) listXattr(c *call) ([][]byte, error) {
+	if s.fs.frozen.isBare() {
+		return nil, errNeverAsk
+	}
 	if a := s.nodes.get(c.nodeID).found.Load(); a.HasXattrs {
 		return listStoredXattrs(c, detachedNode(a))
 	}
@@ -187,10 +198,18 @@ func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, 
 		handle.Discard()
 		err = wire.Errorf(wire.Gone, "the file is not the one that was found")
 	}
+	if err == nil && handle.Attr().Thawed && c.fs.router.RefusesStale() {
+		handle.Discard()
+		err = wire.Errorf(wire.StaleRefused, "the tree is no longer immutable")
+	}
 	if err != nil {
 		return nil, kernelcache.Terms{}, err
 	}
-	return snapshotFile{n.opened(c, handle, a.Size), n}, kernelcache.Snapshot.Terms(), nil
+	kind := kernelcache.Snapshot
+	if n.of.immutable.Load() && !c.fs.router.Leases().WritesBehind() {
+		kind = kernelcache.Immutable
+	}
+	return snapshotFile{n.opened(c, handle, a.Size), n}, kind.Terms(), nil
 }
 
 // A snapshotFile is an open file of a snapshot, whose neighbours may be fetched ahead.

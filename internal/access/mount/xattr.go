@@ -50,10 +50,8 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		return falseCapabilities, nil
 	case name == capabilityXattr:
 		return nil, errno(unix.ENODATA)
-	case name == agent.SocketXattr:
-		return []byte(l.fs.agent.Socket), nil
-	case name == agent.SecretXattr:
-		return []byte(l.fs.agent.Secret), nil
+	case l.fs.agentXattr(name) != nil:
+		return l.fs.agentXattr(name), nil
 	}
 	c.fs.untold.beginGetXattr(c, name, room)
 	if name == staleXattr { // which tells of a stale path itself
@@ -67,6 +65,17 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		c.inKernel(n).BeforeXattr(name)
 	}
 	return value, cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
+}
+
+// agentXattr returns nil for an attribute that does not lead commands to the mount.
+func (fs *fileSystem) agentXattr(name string) []byte {
+	switch name {
+	case agent.SocketXattr:
+		return []byte(fs.agent.Socket)
+	case agent.SecretXattr:
+		return []byte(fs.agent.Secret)
+	}
+	return nil
 }
 
 func getStoredXattr(c *call, n *node, name string) ([]byte, error) {

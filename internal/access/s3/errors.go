@@ -22,6 +22,7 @@ var codes = map[wire.Kind]struct {
 	wire.Unauthorized: {http.StatusForbidden, "InvalidAccessKeyId", ""},
 	wire.AccessDenied: {http.StatusForbidden, "AccessDenied", ""},
 	wire.NotPermitted: {http.StatusForbidden, "AccessDenied", ""},
+	wire.Immutable:    {http.StatusForbidden, "AccessDenied", "immutable"},
 	wire.OverQuota:    {http.StatusForbidden, "QuotaExceeded", "over-quota"},
 	wire.NotFound:     {http.StatusNotFound, "NoSuchKey", ""},
 	wire.Gone:         {http.StatusNotFound, "NoSuchKey", ""},

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -188,7 +189,7 @@ func (c *Client) CheckTop(ctx context.Context) error {
 	}
 	reply, err := c.Do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
 	switch {
-	case err == nil && isShownAs(reply.Attr.GetIno(), shown.Ino):
+	case err == nil && c.shows(ctx, reply.Attr, shown.Ino):
 		return nil
 	case err == nil, errors.Is(err, wire.NotFound), errors.Is(err, wire.NotDirectory):
 		return fmt.Errorf("the directory that is mounted on %s is no longer the grid's %s; mount it again, or write twinfs:PATH", c.Mount.Dir, c.top())
@@ -222,8 +223,19 @@ func From(ctx context.Context) *Client {
 	return c
 }
 
+// shows reports whether the mount could show a directory by a number: as it is, or in a tree that is still immutable.
+func (c *Client) shows(ctx context.Context, dir *wire.Attr, stIno uint64) bool {
+	if isShownAs(dir, stIno) {
+		return true
+	}
+	reply, _ := c.Do(ctx, &wire.Request{Op: &wire.Request_FreezeQuery{FreezeQuery: &wire.FreezeQuery{File: dir.Ref()}}})
+	return slices.ContainsFunc(reply.GetFreezes(), func(f *wire.Freeze) bool {
+		return isShownAs(&wire.Attr{Ino: dir.GetIno(), Snapshot: f.File.GetSnapshot()}, stIno)
+	})
+}
+
 // isShownAs reports whether a mount could show an inode by a number: in full, or with --ino32.
-func isShownAs(ino, stIno uint64) bool {
-	shown := wire.ShownIno(ino)
+func isShownAs(a *wire.Attr, stIno uint64) bool {
+	shown := a.ShownIdentity()
 	return stIno == shown || stIno == uint64(uint32(shown))
 }

@@ -389,5 +389,8 @@ func (r *Router) SendReceipt(receipt *wire.Receipt) {
 	})
 }
 
+// RefusesStale reports whether a read fails where its answer would be flagged.
+func (r *Router) RefusesStale() bool { return r.reader.refuseStale }
+
 // CacheStats returns the cache's figures.
 func (r *Router) CacheStats() cache.Stats { return r.cache.Stats() }

@@ -42,6 +42,7 @@ const (
 	BirthTable          Prefix = 'b'
 	SweepTable          Prefix = 'w'
 	RestoreTable        Prefix = 'r'
+	FreezeTable         Prefix = 'F'
 	KeptBytesTable      Prefix = 'y' // project: the bytes that its snapshots keep; see catalog/pinned.go
 )
 

@@ -27,7 +27,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 		}
 	})
 	c.checkHistory(recount)
-	snapshots.Check(r, c.checkImage, func(fault string) { report(0, fault) })
+	snapshots.Check(r, c.checkImage, c.checkTopOf, func(fault string) { report(0, fault) })
 	recount.Compare(r, func(fault string) { report(0, fault) })
 	r.Scan([]byte{trashTable}, []byte{trashTable + 1}, func(key, _ []byte) bool {
 		n, err := loadInode(r, trashedIno(key))
@@ -110,6 +110,7 @@ func (c checker) checkInode(n *inode) {
 	switch {
 	case n.isDir():
 		c.checkDirectory(n)
+		c.checkFreezes(n)
 	case n.kind() == typeFile && !n.reclaiming:
 		err := catalog.CheckContents(c.r, n.ino, n.contents)
 		c.require(n.ino, err == nil, "%v", err)

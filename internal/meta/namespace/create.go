@@ -115,6 +115,11 @@ func (c *call) createExisting(n *inode, op *wire.Create) (result, error) {
 	if err := c.require(n, res.rights); err != nil {
 		return result{}, err
 	}
+	if op.Write {
+		if err := c.refuseIfFrozen(n); err != nil {
+			return result{}, err
+		}
+	}
 	if res.rights != 0 {
 		res.show |= showLayout | showGrant
 	}

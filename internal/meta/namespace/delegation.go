@@ -243,7 +243,7 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projec
 	}
 	reserved := slices.ContainsFunc(a.reserved, func(r reservation) bool { return !r.over(c.env.Now) })
 	if reserved || dir.heldBy != 0 || c.isDelegated(dir) || !projects.hasRoomFor(dir.project) ||
-		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.mayLease(dir.ino) {
+		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.mayChangeUnasked(dir) || !c.mayLease(dir.ino) {
 		return d, nil
 	}
 	projects.add(dir.project)

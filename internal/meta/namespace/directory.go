@@ -208,6 +208,11 @@ func (c *call) detach(p place, why ending) error {
 		return err
 	}
 	n.preserve(c.tx)
+	if n.isDir() {
+		if err := c.carryFreezes(n, why); err != nil {
+			return err
+		}
+	}
 	keepers := p.dir.ownKeepers(c.tx, nil)
 	deleteStamped(c.tx, entryKey(p.dir.ino, p.name), keepers)
 	if n.links--; n.links > 0 {

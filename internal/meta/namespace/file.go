@@ -18,6 +18,11 @@ func (c *call) open(op *wire.Open) error {
 		c.reply.BeingWritten = true
 		c.rests.forbid() // a lease ends with no recall
 	}
+	if op.Write && op.Held == nil {
+		if err := c.refuseIfFrozen(n); err != nil {
+			return err
+		}
+	}
 	return c.openInode(n, op)
 }
 

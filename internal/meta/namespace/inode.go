@@ -75,6 +75,7 @@ type inode struct {
 	heldBy     uint64           // of a directory: the session that has a hold on it, or zero
 	delegation uint64           // of a directory: the last that it was added to, which may have ended
 	choice     choice           // of a directory: see choice.go
+	freezes    freezes          // of a directory: see immutable.go
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -101,6 +102,7 @@ const (
 	wasExposed
 	isForAnother
 	wasCommitted
+	hasFreezes
 	endOfFlags
 )
 
@@ -123,6 +125,7 @@ func (n *inode) encode() []byte {
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
 	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked) | flag(wasJoined, n.joined != 0)
 	flags |= flag(wasExposed, n.exposures != 0) | flag(isForAnother, n.forAnother) | flag(wasCommitted, n.committed && n.trashed())
+	flags |= flag(hasFreezes, len(n.freezes.listed) > 0)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -165,6 +168,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.exposures != 0 {
 		w = w.Uint(n.exposures)
+	}
+	if flags&hasFreezes != 0 {
+		w = n.freezes.append(w)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -247,6 +253,9 @@ func (n *inode) decode(ino uint64, value []byte) error {
 		if n.exposures = r.Uint(); n.exposures == 0 {
 			r.Fail()
 		}
+	}
+	if flags&hasFreezes != 0 {
+		n.freezes = readFreezes(&r)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -392,6 +401,7 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation, Joined: n.joined,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
 	}
+	c.showFreeze(n, attr)
 	switch n.kind() {
 	case typeFile:
 		var err error

@@ -253,6 +253,10 @@ func (c *call) readAny(req *wire.Request) (err error) {
 		return c.snapshotQuery(op.SnapshotQuery)
 	case *wire.Request_SnapshotDiff:
 		return c.snapshotDiff(op.SnapshotDiff)
+	case *wire.Request_FreezeSurvey:
+		return c.freezeSurvey(op.FreezeSurvey)
+	case *wire.Request_FreezeQuery:
+		return c.freezeQuery(op.FreezeQuery)
 	case *wire.Request_ListStores:
 		if c.env.Lister != nil {
 			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
@@ -320,6 +324,8 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return result{}, c.snapshotChange(op.SnapshotChange)
 	case *wire.Request_SnapshotRestore:
 		return result{show: showRestored}, c.snapshotRestore(op.SnapshotRestore)
+	case *wire.Request_FreezeChange:
+		return result{}, c.freezeChange(op.FreezeChange)
 	case *wire.Request_AccountChange:
 		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.keptFrom(), op.AccountChange)
 	}

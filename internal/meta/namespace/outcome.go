@@ -251,6 +251,9 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if err := c.unlessGuessed(err); err != nil {
 			return err
 		}
+		if err := c.guardFrozen(tx, req); err != nil {
+			return err
+		}
 		o = outcome{id: req.Id, show: res.show, rights: res.rights}
 		if res.file != nil {
 			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size

@@ -117,7 +117,7 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 		return wire.Errorf(wire.Invalid, "the request names no inode")
 	case ref.Snapshot != c.snapshot.number():
 		return errInSnapshot
-	case ref.Snapshot != 0: // topOfSnapshot has checked it
+	case ref.Snapshot != 0: // snapshotOf has checked it
 		return nil
 	case ino == wire.RootIno, c.shadow != nil, c.env.Seal.CheckSignature(ref.Signature, c.holder, ino):
 		return nil

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -17,6 +18,7 @@ import (
 // The keepers of a directory's keys are its project, and each project that it has left, up to the snapshots of
 // that time. A file with one name has only its project, since leaving that rewrites it. A project's top, and a
 // file with several names, can be seen from other projects too: those have the keepers of the directories that name them.
+// Each freeze that covers a key is a keeper too: see immutable.go.
 //
 // A change outside any project reads no key for this. One in a project reads the number of the project's newest
 // snapshot, which only the taking or deleting of that project's snapshots writes. A Shadow finds none, and keeps nothing.
@@ -75,10 +77,12 @@ type standing struct {
 	project uint64
 	named   bool // false also once the transaction has preserved the inode
 	shared  bool // other projects may name it
+	parent  uint64
+	freezes []uint64 // that it lists
 }
 
 func (n *inode) standing() standing {
-	return standing{n.project, n.links > 0, n.links > 1 || n.isTop()}
+	return standing{n.project, n.links > 0, n.links > 1 || n.isTop(), n.parent, n.freezes.listed}
 }
 
 // newestSnapshot returns the number of a project's newest, or zero.
@@ -94,12 +98,16 @@ func newestSnapshot(tx *quota.Txn, project uint64) uint64 {
 	return tx.NewestSnapshot.Number
 }
 
-// ownKeepers adds the inode's project, and those that it has left.
+// ownKeepers adds the inode's project, those that it has left, and the freezes that cover it.
 func (n *inode) ownKeepers(tx *quota.Txn, keepers snapshots.Keepers) snapshots.Keepers {
 	for _, k := range n.imaging.left {
 		keepers = keepers.With(snapshots.Keeper{Project: k.Project, Through: min(k.Through, newestSnapshot(tx, k.Project))})
 	}
-	return keepers.With(snapshots.Keeper{Project: n.project, Through: newestSnapshot(tx, n.project)})
+	keepers = keepers.With(snapshots.Keeper{Project: n.project, Through: newestSnapshot(tx, n.project)})
+	for _, number := range climberOf(tx).at(n.parent, n.freezes.listed) {
+		keepers = keepers.With(snapshots.FreezeKeeper(number))
+	}
+	return keepers
 }
 
 // keepersOfDir adds those of a directory.
@@ -118,7 +126,7 @@ func (n *inode) preserve(tx *quota.Txn) {
 	if n.stored.named = false; !was.named {
 		return
 	}
-	newest := newestSnapshot(tx, was.project)
+	newest := max(newestSnapshot(tx, was.project), newestFreeze(tx, was.parent, was.freezes))
 	if was.shared { // finding its keepers takes a scan, so that is done once after each snapshot in the grid
 		var err error
 		newest, err = snapshots.Last(tx)
@@ -156,7 +164,8 @@ func (n *inode) keepImage(tx *quota.Txn, until uint64) {
 	if shown.imaging.pinned = 0; n.contents.Generation > 0 {
 		n.imaging.pinned = max(n.imaging.pinned, uint64(n.kept.newest)) + 1
 		shown.imaging.pinned = n.imaging.pinned
-		tx.Fail(catalog.Pin(tx, n.ino, n.imaging.pinned, image.Keepers[0].Project, n.contents))
+		payer, err := snapshots.PayerOf(tx, image.Keepers[0])
+		tx.Fail(cmp.Or(err, catalog.Pin(tx, n.ino, n.imaging.pinned, payer, n.contents)))
 	}
 	if n.hasXattrs {
 		image.Extra, _ = tx.Get(key(xattrTable, n.ino, nil))
@@ -191,7 +200,7 @@ func (n *inode) restamp(tx *quota.Txn) {
 		n.imaging.left = slices.DeleteFunc(slices.Clone(left), func(k snapshots.Keeper) bool { return newestSnapshot(tx, k.Project) == 0 })
 	}
 	if n.links > 0 {
-		if newest := newestSnapshot(tx, n.project); newest != 0 {
+		if newest := max(newestSnapshot(tx, n.project), newestFreeze(tx, n.parent, nil)); newest != 0 {
 			n.imaging.stamp = max(n.imaging.stamp, newest+1)
 		}
 	}

@@ -30,6 +30,9 @@ type snapModel struct {
 	copies  []*treeCopy
 	taken   int
 	fault   plantedFault
+
+	frozen         []*frozenCopy
+	entersProjects bool // a walk does, as a freeze shows them
 }
 
 type treeCopy struct {
@@ -162,12 +165,12 @@ func (m *snapModel) walk(c *client, tree map[string]seenFile, path string, ref *
 		seen.lasting += fmt.Sprintf("%d %v %q", a.Mtime, opened.Failure.Err(), inlineContents(opened))
 	}
 	n, err := loadInode(m.keys, ref.Ino)
-	nested := ref.Snapshot == 0 && err == nil && n.isTop() && path != "."
+	nested := !m.entersProjects && ref.Snapshot == 0 && err == nil && n.isTop() && path != "."
 	if nested { // a snapshot has only its inode
 		seen.rest = fmt.Sprint(2, n.mtime, n.ctime)
 	}
 	if shown, _ := readSnapshot(m.keys, 0, cmp.Or(ref.Snapshot, wire.SnapshotList)).inode(ref.Ino); shown != nil {
-		seen.nested = shown.isTop() && path != "."
+		seen.nested = !m.entersProjects && shown.isTop() && path != "."
 	}
 	if tree[path] = seen; nested || seen.kind != typeDir {
 		return
@@ -416,7 +419,8 @@ func (m *snapModel) chores(kinds int) (worked bool) {
 	return len(steps) > 0
 }
 
-func runSnapModel(t testing.TB, seed uint64, fault plantedFault) {
+// runSnapModel follows each change with those of the further steps that it is given.
+func runSnapModel(t testing.TB, seed uint64, fault plantedFault, further ...func(*snapModel)) {
 	m := &snapModel{grid: newGrid(t), random: rand.New(rand.NewPCG(seed, 0)), fault: fault}
 	m.env.Record = 1
 	m.clients = []*client{m.root, m.root.as(1000, 100), m.connect(auth.RoleAdmin, "admin").as(1001, 100)}
@@ -438,14 +442,19 @@ func runSnapModel(t testing.TB, seed uint64, fault plantedFault) {
 		default:
 			m.chores(x % 3)
 		}
+		for _, step := range further {
+			step(m)
+		}
 		if i%50 == 49 {
 			m.verify()
+			m.verifyFrozen()
 			m.check()
 		}
 	}
 	for len(m.copies) > 0 {
 		m.deleteOne()
 	}
+	m.endFreezes()
 	for m.chores(1) || m.chores(2) {
 	}
 	m.requireNothingKept()
@@ -456,7 +465,7 @@ func (g *grid) requireNothingKept() {
 	g.Helper()
 	tables := []kv.Prefix{
 		kv.SnapshotTable, kv.SnapshotNameTable, kv.SnapshotOwnerTable, kv.ImageTable, kv.ImageIndexTable,
-		kv.ImageCountTable, kv.BirthTable, kv.SweepTable, kv.RestoreTable, kv.KeptBytesTable,
+		kv.ImageCountTable, kv.BirthTable, kv.SweepTable, kv.RestoreTable, kv.KeptBytesTable, kv.FreezeTable,
 	}
 	g.each('~', func(key, _ []byte) {
 		if slices.Contains(tables, kv.Prefix(key[1])) {

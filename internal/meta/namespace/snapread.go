@@ -27,11 +27,12 @@ var (
 // With the number wire.SnapshotList it shows the present.
 type snapshotReader struct {
 	snapshots.View
-	project uint64
+	project uint64 // or the top of a frozen tree
+	freeze  snapshots.Freeze
 }
 
 func readSnapshot(present kv.Reader, project, number uint64) *snapshotReader {
-	return &snapshotReader{snapshots.View{Present: present, Number: number, StampOf: stampOf}, project}
+	return &snapshotReader{View: snapshots.View{Present: present, Number: number, StampOf: stampOf}, project: project}
 }
 
 // inode returns an inode just as it was, with its stored extended attributes, or nil.
@@ -121,9 +122,9 @@ func (s *snapshotReader) number() uint64 {
 	return s.Number
 }
 
-// lacksEntriesOf reports whether a directory was the top of a nested project. It allows nil.
+// lacksEntriesOf reports whether a directory was the top of a nested project, which only a freeze enters. It allows nil.
 func (s *snapshotReader) lacksEntriesOf(dir *inode) bool {
-	return s != nil && dir.isTop() && dir.ino != s.project
+	return s != nil && s.freeze.Top == 0 && dir.isTop() && dir.ino != s.project
 }
 
 // within runs a part of a read in a snapshot, or in the list of snapshots. The caller has judged the scopes.
@@ -165,51 +166,64 @@ func (c *call) mayEnterSnapshots(top *inode) error {
 	return c.require(top, mayExec)
 }
 
-// topOfSnapshot checks a Ref that has a snapshot, and returns its project's top as it is now.
-func (c *call) topOfSnapshot(ref *wire.Ref) (*inode, error) {
+// snapshotOf checks a Ref that has a snapshot, and returns the record of that. For a list of them it has only the project.
+func (c *call) snapshotOf(ref *wire.Ref) (*snapshots.Snapshot, error) {
 	if !c.env.Seal.CheckSnapshotSignature(ref.Signature, c.holder, ref.Ino, ref.Snapshot) {
 		return nil, wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up in that snapshot", ref.Ino)
 	}
 	if ref.Snapshot == wire.SnapshotList {
-		return loadInode(c.r, ref.Ino)
+		return &snapshots.Snapshot{Project: ref.Ino}, nil
 	}
-	s, err := snapshots.ByNumber(c.r, ref.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	return loadInode(c.r, s.Project)
+	return snapshots.ByNumber(c.r, ref.Snapshot)
 }
 
 // readInSnapshot is read, for a request whose Ref has a snapshot.
 func (c *call) readInSnapshot(req *wire.Request, ref *wire.Ref) error {
-	top, err := c.topOfSnapshot(ref)
+	s, err := c.snapshotOf(ref)
+	if err != nil {
+		return err
+	} else if snapshots.IsFreeze(s.Project) {
+		return c.readFrozen(req, ref, s)
+	}
+	top, err := loadInode(c.r, s.Project)
 	if err == nil {
 		err = c.mayEnterSnapshots(top)
 	}
-	if err != nil {
-		return err
-	}
-	switch op := req.Op.(type) {
-	case *wire.Request_Lookup:
-		return c.lookupInSnapshots(top, ref, op.Lookup.Names, op.Lookup.Open)
-	case *wire.Request_SnapshotQuery:
-		return c.showSnapshots(top)
-	case *wire.Request_TestLock:
-		return nil
-	case *wire.Request_HistoryQuery, *wire.Request_TrashQuery, *wire.Request_OpenVersion, *wire.Request_SnapshotDiff:
-		return wire.Errorf(wire.Invalid, "a snapshot has no history of its own; give a path outside %s", wire.SnapshotsDir)
-	}
 	switch {
-	case req.GetOpen().GetWrite(), rights(req.GetAccess().GetMask())&mayWrite != 0, req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_ROOM:
-		return errInSnapshot
-	case req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_PROJECTS:
-		return wire.Errorf(wire.Invalid, "a snapshot has no projects; give a path outside %s", wire.SnapshotsDir)
-	case string(req.GetGetXattr().GetName()) == wire.WriteBehindXattr:
-		return wire.NoAttribute
+	case err != nil:
+		return err
+	case req.GetLookup() != nil:
+		return c.lookupInSnapshots(top, ref, req.GetLookup().Names, req.GetLookup().Open)
+	case req.GetSnapshotQuery() != nil:
+		return c.showSnapshots(top)
 	case req.GetReadDir() != nil && ref.Snapshot == wire.SnapshotList:
 		return c.listSnapshots(top, req.GetReadDir())
 	}
+	if done, err := c.answerForAnySnapshot(req); done {
+		return err
+	}
 	return c.within(top.ino, ref.Snapshot, func() error { return c.readAny(req) })
+}
+
+// answerForAnySnapshot deals with the reads whose answers do not depend on what a snapshot shows.
+func (c *call) answerForAnySnapshot(req *wire.Request) (done bool, _ error) {
+	switch req.Op.(type) {
+	case *wire.Request_TestLock, *wire.Request_FreezeQuery:
+		return true, nil
+	case *wire.Request_HistoryQuery, *wire.Request_TrashQuery, *wire.Request_OpenVersion, *wire.Request_SnapshotDiff, *wire.Request_SnapshotQuery:
+		return true, wire.Errorf(wire.Invalid, "a snapshot has no history of its own; give a path outside %s", wire.SnapshotsDir)
+	case *wire.Request_FreezeSurvey:
+		return true, errInSnapshot
+	}
+	switch {
+	case req.GetOpen().GetWrite(), rights(req.GetAccess().GetMask())&mayWrite != 0, req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_ROOM:
+		return true, errInSnapshot
+	case req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_PROJECTS:
+		return true, wire.Errorf(wire.Invalid, "a snapshot has no projects; give a path outside %s", wire.SnapshotsDir)
+	case string(req.GetGetXattr().GetName()) == wire.WriteBehindXattr:
+		return true, wire.NoAttribute
+	}
+	return false, nil
 }
 
 // leadsToSnapshots reports whether a name in a directory of the present stands for the list of snapshots.

@@ -38,7 +38,7 @@ func (m *Manager) followSchedules(ctx context.Context) error {
 	return errors.Join(err, unread, finishAll(ctx, m.primary, work.Expire, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, project uint64) (bool, error) {
 		ended, err := namespace.ExpireSnapshots(tx, project, agreed)
 		for _, s := range ended {
-			if !logged[s.Number] {
+			if !logged[s.Number] && !snapshots.IsFreeze(project) {
 				audit.Discard("primary", fmt.Sprintf("delete the expired snapshot %q of %s", s.Name, namespace.Path(tx, project)), nil, err)
 			}
 			logged[s.Number] = true

@@ -58,6 +58,7 @@ const (
 	OutOfOrder     // a change that this one follows has not been made, and nothing was changed
 	TooManyOpen    // never leaves a client: it has as many files open as a primary keeps for it
 	Busy           // a live client has been too long in giving back a directory, and nothing was changed
+	Immutable      // the change is to an immutable tree
 )
 
 // Declined never leaves a client. A store has done nothing with an upload, which would have waited beyond its patience.
@@ -108,6 +109,7 @@ var kinds = [...]struct {
 	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
 	OutOfOrder:     {"an earlier change has not been made", syscall.EIO},
 	Busy:           {"another client is slow to give the directory back", syscall.EBUSY},
+	Immutable:      {"the tree is immutable", syscall.EROFS},
 	TooManyOpen:    {"too many open files", syscall.ENFILE},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
 	Declined:       {"the store has too much queued", syscall.EIO},

@@ -747,6 +747,8 @@ type Request struct {
 	//	*Request_OpenVersion
 	//	*Request_SnapshotQuery
 	//	*Request_SnapshotDiff
+	//	*Request_FreezeSurvey
+	//	*Request_FreezeQuery
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_TakeInodes
@@ -772,6 +774,7 @@ type Request struct {
 	//	*Request_AbortMultipart
 	//	*Request_SnapshotChange
 	//	*Request_SnapshotRestore
+	//	*Request_FreezeChange
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -1114,6 +1117,24 @@ func (x *Request) GetSnapshotDiff() *SnapshotDiff {
 	return nil
 }
 
+func (x *Request) GetFreezeSurvey() *FreezeSurvey {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FreezeSurvey); ok {
+			return x.FreezeSurvey
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFreezeQuery() *FreezeQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FreezeQuery); ok {
+			return x.FreezeQuery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -1339,6 +1360,15 @@ func (x *Request) GetSnapshotRestore() *SnapshotRestore {
 	return nil
 }
 
+func (x *Request) GetFreezeChange() *FreezeChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FreezeChange); ok {
+			return x.FreezeChange
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -1510,6 +1540,14 @@ type Request_SnapshotDiff struct {
 	SnapshotDiff *SnapshotDiff `protobuf:"bytes,241,opt,name=snapshot_diff,json=snapshotDiff,proto3,oneof"`
 }
 
+type Request_FreezeSurvey struct {
+	FreezeSurvey *FreezeSurvey `protobuf:"bytes,91,opt,name=freeze_survey,json=freezeSurvey,proto3,oneof"`
+}
+
+type Request_FreezeQuery struct {
+	FreezeQuery *FreezeQuery `protobuf:"bytes,92,opt,name=freeze_query,json=freezeQuery,proto3,oneof"`
+}
+
 type Request_OpenSession struct {
 	// Changes, which the primary answers once they are committed.
 	OpenSession *OpenSession `protobuf:"bytes,40,opt,name=open_session,json=openSession,proto3,oneof"`
@@ -1611,6 +1649,10 @@ type Request_SnapshotRestore struct {
 	SnapshotRestore *SnapshotRestore `protobuf:"bytes,243,opt,name=snapshot_restore,json=snapshotRestore,proto3,oneof"`
 }
 
+type Request_FreezeChange struct {
+	FreezeChange *FreezeChange `protobuf:"bytes,93,opt,name=freeze_change,json=freezeChange,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1691,6 +1733,10 @@ func (*Request_SnapshotQuery) isRequest_Op() {}
 
 func (*Request_SnapshotDiff) isRequest_Op() {}
 
+func (*Request_FreezeSurvey) isRequest_Op() {}
+
+func (*Request_FreezeQuery) isRequest_Op() {}
+
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
@@ -1740,6 +1786,8 @@ func (*Request_AbortMultipart) isRequest_Op() {}
 func (*Request_SnapshotChange) isRequest_Op() {}
 
 func (*Request_SnapshotRestore) isRequest_Op() {}
+
+func (*Request_FreezeChange) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -1953,6 +2001,8 @@ type Reply struct {
 	Snapshots    *ProjectSnapshots      `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Differences  *DifferencePage        `protobuf:"bytes,241,opt,name=differences,proto3" json:"differences,omitempty"`
 	Restored     *Restored              `protobuf:"bytes,242,opt,name=restored,proto3" json:"restored,omitempty"`
+	Surveyed     *Surveyed              `protobuf:"bytes,91,opt,name=surveyed,proto3" json:"surveyed,omitempty"`
+	Freezes      []*Freeze              `protobuf:"bytes,92,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	Status       *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	// Other subjects on which the answer may rest instead, which leave out the rest of a directory's entries.
@@ -2212,6 +2262,20 @@ func (x *Reply) GetDifferences() *DifferencePage {
 func (x *Reply) GetRestored() *Restored {
 	if x != nil {
 		return x.Restored
+	}
+	return nil
+}
+
+func (x *Reply) GetSurveyed() *Surveyed {
+	if x != nil {
+		return x.Surveyed
+	}
+	return nil
+}
+
+func (x *Reply) GetFreezes() []*Freeze {
+	if x != nil {
+		return x.Freezes
 	}
 	return nil
 }
@@ -5931,7 +5995,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\"\xda\x02\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\x1a\x0fimmutable.proto\"\xda\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -5984,7 +6048,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05Saves\x12\t\n" +
 	"\x05TAKEN\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +
-	"\aREFUSED\x10\x02J\x04\b3\x104\"\xae\x1c\n" +
+	"\aREFUSED\x10\x02J\x04\b3\x104\"\xeb\x1d\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -6028,7 +6092,9 @@ const file_meta_proto_rawDesc = "" +
 	"\rhistory_query\x18\xaa\x01 \x01(\v2\x17.twinfs.v1.HistoryQueryH\x00R\fhistoryQuery\x12<\n" +
 	"\fopen_version\x18\xab\x01 \x01(\v2\x16.twinfs.v1.OpenVersionH\x00R\vopenVersion\x12B\n" +
 	"\x0esnapshot_query\x18\xf0\x01 \x01(\v2\x18.twinfs.v1.SnapshotQueryH\x00R\rsnapshotQuery\x12?\n" +
-	"\rsnapshot_diff\x18\xf1\x01 \x01(\v2\x17.twinfs.v1.SnapshotDiffH\x00R\fsnapshotDiff\x12;\n" +
+	"\rsnapshot_diff\x18\xf1\x01 \x01(\v2\x17.twinfs.v1.SnapshotDiffH\x00R\fsnapshotDiff\x12>\n" +
+	"\rfreeze_survey\x18[ \x01(\v2\x17.twinfs.v1.FreezeSurveyH\x00R\ffreezeSurvey\x12;\n" +
+	"\ffreeze_query\x18\\ \x01(\v2\x16.twinfs.v1.FreezeQueryH\x00R\vfreezeQuery\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
 	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
@@ -6056,7 +6122,8 @@ const file_meta_proto_rawDesc = "" +
 	"key_change\x18\x86\x02 \x01(\v2\x14.twinfs.v1.KeyChangeH\x00R\tkeyChange\x12E\n" +
 	"\x0fabort_multipart\x18\x87\x02 \x01(\v2\x19.twinfs.v1.AbortMultipartH\x00R\x0eabortMultipart\x12E\n" +
 	"\x0fsnapshot_change\x18\xf2\x01 \x01(\v2\x19.twinfs.v1.SnapshotChangeH\x00R\x0esnapshotChange\x12H\n" +
-	"\x10snapshot_restore\x18\xf3\x01 \x01(\v2\x1a.twinfs.v1.SnapshotRestoreH\x00R\x0fsnapshotRestore\x125\n" +
+	"\x10snapshot_restore\x18\xf3\x01 \x01(\v2\x1a.twinfs.v1.SnapshotRestoreH\x00R\x0fsnapshotRestore\x12>\n" +
+	"\rfreeze_change\x18] \x01(\v2\x17.twinfs.v1.FreezeChangeH\x00R\ffreezeChange\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -6088,7 +6155,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xa5\x0f\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\x83\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -6124,7 +6191,9 @@ const file_meta_proto_rawDesc = "" +
 	"\ahistory\x18\xaa\x01 \x01(\v2\x16.twinfs.v1.HistoryPageR\ahistory\x12:\n" +
 	"\tsnapshots\x18\xf0\x01 \x01(\v2\x1b.twinfs.v1.ProjectSnapshotsR\tsnapshots\x12<\n" +
 	"\vdifferences\x18\xf1\x01 \x01(\v2\x19.twinfs.v1.DifferencePageR\vdifferences\x120\n" +
-	"\brestored\x18\xf2\x01 \x01(\v2\x13.twinfs.v1.RestoredR\brestored\x12)\n" +
+	"\brestored\x18\xf2\x01 \x01(\v2\x13.twinfs.v1.RestoredR\brestored\x12/\n" +
+	"\bsurveyed\x18[ \x01(\v2\x13.twinfs.v1.SurveyedR\bsurveyed\x12+\n" +
+	"\afreezes\x18\\ \x03(\v2\x11.twinfs.v1.FreezeR\afreezes\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12H\n" +
 	"\x13narrow_dependencies\x18Z \x01(\v2\x17.twinfs.v1.DependenciesR\x12narrowDependencies\x12:\n" +
@@ -6559,44 +6628,49 @@ var file_meta_proto_goTypes = []any{
 	(*OpenVersion)(nil),      // 76: twinfs.v1.OpenVersion
 	(*SnapshotQuery)(nil),    // 77: twinfs.v1.SnapshotQuery
 	(*SnapshotDiff)(nil),     // 78: twinfs.v1.SnapshotDiff
-	(*AccountChange)(nil),    // 79: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),      // 80: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),      // 81: twinfs.v1.TrashChange
-	(*VersionChange)(nil),    // 82: twinfs.v1.VersionChange
-	(*Delegate)(nil),         // 83: twinfs.v1.Delegate
-	(*EndDelegation)(nil),    // 84: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),        // 85: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),   // 86: twinfs.v1.AbortMultipart
-	(*SnapshotChange)(nil),   // 87: twinfs.v1.SnapshotChange
-	(*SnapshotRestore)(nil),  // 88: twinfs.v1.SnapshotRestore
-	(*Upkeep)(nil),           // 89: twinfs.v1.Upkeep
-	(*Ref)(nil),              // 90: twinfs.v1.Ref
-	(*Failure)(nil),          // 91: twinfs.v1.Failure
-	(*Attr)(nil),             // 92: twinfs.v1.Attr
-	(*Layout)(nil),           // 93: twinfs.v1.Layout
-	(*Grant)(nil),            // 94: twinfs.v1.Grant
-	(*StoreInfo)(nil),        // 95: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),     // 96: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),      // 97: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),        // 98: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),        // 99: twinfs.v1.TrashPage
-	(*AccessKey)(nil),        // 100: twinfs.v1.AccessKey
-	(*Multipart)(nil),        // 101: twinfs.v1.Multipart
-	(*HistoryPage)(nil),      // 102: twinfs.v1.HistoryPage
-	(*ProjectSnapshots)(nil), // 103: twinfs.v1.ProjectSnapshots
-	(*DifferencePage)(nil),   // 104: twinfs.v1.DifferencePage
-	(*Restored)(nil),         // 105: twinfs.v1.Restored
-	(*Status)(nil),           // 106: twinfs.v1.Status
-	(*Dependencies)(nil),     // 107: twinfs.v1.Dependencies
-	(*Delegation)(nil),       // 108: twinfs.v1.Delegation
-	(*StoredEntry)(nil),      // 109: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),     // 110: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),       // 111: twinfs.v1.LostChange
-	(*SnapshotCopy)(nil),     // 112: twinfs.v1.SnapshotCopy
-	(*Digest)(nil),           // 113: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 114: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 115: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 116: twinfs.v1.BlobID
+	(*FreezeSurvey)(nil),     // 79: twinfs.v1.FreezeSurvey
+	(*FreezeQuery)(nil),      // 80: twinfs.v1.FreezeQuery
+	(*AccountChange)(nil),    // 81: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 82: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 83: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 84: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 85: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 86: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 87: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 88: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 89: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 90: twinfs.v1.SnapshotRestore
+	(*FreezeChange)(nil),     // 91: twinfs.v1.FreezeChange
+	(*Upkeep)(nil),           // 92: twinfs.v1.Upkeep
+	(*Ref)(nil),              // 93: twinfs.v1.Ref
+	(*Failure)(nil),          // 94: twinfs.v1.Failure
+	(*Attr)(nil),             // 95: twinfs.v1.Attr
+	(*Layout)(nil),           // 96: twinfs.v1.Layout
+	(*Grant)(nil),            // 97: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 98: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 99: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 100: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 101: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 102: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 103: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 104: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 105: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 106: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 107: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 108: twinfs.v1.Restored
+	(*Surveyed)(nil),         // 109: twinfs.v1.Surveyed
+	(*Freeze)(nil),           // 110: twinfs.v1.Freeze
+	(*Status)(nil),           // 111: twinfs.v1.Status
+	(*Dependencies)(nil),     // 112: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 113: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 114: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 115: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 116: twinfs.v1.LostChange
+	(*SnapshotCopy)(nil),     // 117: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 118: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 119: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 120: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 121: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	8,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -6634,146 +6708,151 @@ var file_meta_proto_depIdxs = []int32{
 	76,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
 	77,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
 	78,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
-	25,  // 35: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	27,  // 36: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	26,  // 37: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	34,  // 38: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	37,  // 39: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	39,  // 40: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	40,  // 41: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	43,  // 42: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	45,  // 43: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	46,  // 44: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	53,  // 45: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	79,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	80,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	81,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	82,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	36,  // 50: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	35,  // 51: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	83,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	84,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	47,  // 54: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	48,  // 55: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	85,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	86,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	87,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
-	88,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
-	28,  // 60: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	89,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	57,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	59,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	58,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	54,  // 65: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	60,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	61,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	56,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	9,   // 69: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	90,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	91,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	92,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	93,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	94,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	19,  // 75: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	51,  // 76: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	95,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	96,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	97,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	98,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	99,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	100, // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	101, // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	102, // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	103, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
-	104, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
-	105, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
-	106, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	107, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	107, // 90: twinfs.v1.Reply.narrow_dependencies:type_name -> twinfs.v1.Dependencies
-	65,  // 91: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	14,  // 92: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	108, // 93: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	84,  // 94: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	109, // 95: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	13,  // 96: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	110, // 97: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	19,  // 98: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	19,  // 99: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	107, // 100: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	90,  // 101: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	90,  // 102: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	90,  // 103: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	41,  // 104: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	90,  // 105: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	94,  // 106: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	92,  // 107: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	93,  // 108: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	94,  // 109: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	90,  // 110: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	90,  // 111: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	94,  // 112: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	90,  // 113: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	90,  // 114: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	33,  // 115: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	111, // 116: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	33,  // 117: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	90,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	46,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	112, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	41,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	45,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	113, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	90,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	90,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	90,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	90,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	38,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	62,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	34,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	90,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	90,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	90,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	63,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	90,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	41,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	44,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	42,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	113, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	90,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	42,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	90,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	94,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	49,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	50,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	41,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	114, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	90,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	94,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	114, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	115, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	116, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	90,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	51,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	90,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	51,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	94,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	94,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	55,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
-	5,   // 164: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	31,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	29,  // 166: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
-	6,   // 167: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	32,  // 168: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	30,  // 169: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
-	167, // [167:170] is the sub-list for method output_type
-	164, // [164:167] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	79,  // 35: twinfs.v1.Request.freeze_survey:type_name -> twinfs.v1.FreezeSurvey
+	80,  // 36: twinfs.v1.Request.freeze_query:type_name -> twinfs.v1.FreezeQuery
+	25,  // 37: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	27,  // 38: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	26,  // 39: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	34,  // 40: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	37,  // 41: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	39,  // 42: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	40,  // 43: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	43,  // 44: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	45,  // 45: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	46,  // 46: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	53,  // 47: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	81,  // 48: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	82,  // 49: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	83,  // 50: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	84,  // 51: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	36,  // 52: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	35,  // 53: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	85,  // 54: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	86,  // 55: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	47,  // 56: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	48,  // 57: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	87,  // 58: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	88,  // 59: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	89,  // 60: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	90,  // 61: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	91,  // 62: twinfs.v1.Request.freeze_change:type_name -> twinfs.v1.FreezeChange
+	28,  // 63: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	92,  // 64: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	57,  // 65: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	59,  // 66: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	58,  // 67: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	54,  // 68: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	60,  // 69: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	61,  // 70: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	56,  // 71: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	9,   // 72: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	93,  // 73: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	94,  // 74: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	95,  // 75: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	96,  // 76: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	97,  // 77: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	19,  // 78: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	51,  // 79: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	98,  // 80: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	99,  // 81: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	100, // 82: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	101, // 83: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	102, // 84: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	103, // 85: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	104, // 86: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	105, // 87: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	106, // 88: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	107, // 89: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	108, // 90: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	109, // 91: twinfs.v1.Reply.surveyed:type_name -> twinfs.v1.Surveyed
+	110, // 92: twinfs.v1.Reply.freezes:type_name -> twinfs.v1.Freeze
+	111, // 93: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	112, // 94: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	112, // 95: twinfs.v1.Reply.narrow_dependencies:type_name -> twinfs.v1.Dependencies
+	65,  // 96: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	14,  // 97: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	113, // 98: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	86,  // 99: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	114, // 100: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	13,  // 101: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	115, // 102: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	19,  // 103: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	19,  // 104: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	112, // 105: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	93,  // 106: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	93,  // 107: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	93,  // 108: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	41,  // 109: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	93,  // 110: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	97,  // 111: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	95,  // 112: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	96,  // 113: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	97,  // 114: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	93,  // 115: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	93,  // 116: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	97,  // 117: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	93,  // 118: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	93,  // 119: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	33,  // 120: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	116, // 121: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	33,  // 122: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	93,  // 123: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 124: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 125: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	117, // 126: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 127: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 128: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	118, // 129: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	93,  // 130: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	93,  // 131: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	93,  // 132: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	93,  // 133: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 134: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 135: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 136: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	93,  // 137: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	93,  // 138: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	93,  // 139: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 140: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	93,  // 141: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 142: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 143: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 144: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	118, // 145: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	93,  // 146: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 147: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	93,  // 148: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	97,  // 149: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 150: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 151: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 152: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	119, // 153: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	93,  // 154: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	97,  // 155: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	119, // 156: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	120, // 157: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	121, // 158: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 159: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 160: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 161: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	93,  // 162: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 163: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	93,  // 164: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 165: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	97,  // 166: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	97,  // 167: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 168: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 169: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	31,  // 170: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 171: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 172: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 173: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 174: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	172, // [172:175] is the sub-list for method output_type
+	169, // [169:172] is the sub-list for method input_type
+	169, // [169:169] is the sub-list for extension type_name
+	169, // [169:169] is the sub-list for extension extendee
+	0,   // [0:169] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6791,6 +6870,7 @@ func file_meta_proto_init() {
 	file_status_proto_init()
 	file_s3_proto_init()
 	file_snapshots_proto_init()
+	file_immutable_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Lookup)(nil),
 		(*Request_GetAttr)(nil),
@@ -6811,6 +6891,8 @@ func file_meta_proto_init() {
 		(*Request_OpenVersion)(nil),
 		(*Request_SnapshotQuery)(nil),
 		(*Request_SnapshotDiff)(nil),
+		(*Request_FreezeSurvey)(nil),
+		(*Request_FreezeQuery)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_TakeInodes)(nil),
@@ -6836,6 +6918,7 @@ func file_meta_proto_init() {
 		(*Request_AbortMultipart)(nil),
 		(*Request_SnapshotChange)(nil),
 		(*Request_SnapshotRestore)(nil),
+		(*Request_FreezeChange)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),

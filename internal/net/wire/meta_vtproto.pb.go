@@ -370,6 +370,24 @@ func (m *Request_SnapshotDiff) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_FreezeSurvey) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_FreezeSurvey)(nil)
+	}
+	r := new(Request_FreezeSurvey)
+	r.FreezeSurvey = m.FreezeSurvey.CloneVT()
+	return r
+}
+
+func (m *Request_FreezeQuery) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_FreezeQuery)(nil)
+	}
+	r := new(Request_FreezeQuery)
+	r.FreezeQuery = m.FreezeQuery.CloneVT()
+	return r
+}
+
 func (m *Request_OpenSession) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_OpenSession)(nil)
@@ -595,6 +613,15 @@ func (m *Request_SnapshotRestore) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_FreezeChange) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_FreezeChange)(nil)
+	}
+	r := new(Request_FreezeChange)
+	r.FreezeChange = m.FreezeChange.CloneVT()
+	return r
+}
+
 func (m *Request_KeepAlive) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_KeepAlive)(nil)
@@ -776,6 +803,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Snapshots = m.Snapshots.CloneVT()
 	r.Differences = m.Differences.CloneVT()
 	r.Restored = m.Restored.CloneVT()
+	r.Surveyed = m.Surveyed.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
 	r.NarrowDependencies = m.NarrowDependencies.CloneVT()
@@ -834,6 +862,13 @@ func (m *Reply) CloneVT() *Reply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Multiparts = tmpContainer
+	}
+	if rhs := m.Freezes; rhs != nil {
+		tmpContainer := make([]*Freeze, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Freezes = tmpContainer
 	}
 	if rhs := m.StoredEntries; rhs != nil {
 		tmpContainer := make([]*StoredEntry, len(rhs))
@@ -3328,6 +3363,81 @@ func (this *Request_AnswerHolder) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_FreezeSurvey) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_FreezeSurvey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FreezeSurvey, that.FreezeSurvey; p != q {
+		if p == nil {
+			p = &FreezeSurvey{}
+		}
+		if q == nil {
+			q = &FreezeSurvey{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_FreezeQuery) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_FreezeQuery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FreezeQuery, that.FreezeQuery; p != q {
+		if p == nil {
+			p = &FreezeQuery{}
+		}
+		if q == nil {
+			q = &FreezeQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_FreezeChange) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_FreezeChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FreezeChange, that.FreezeChange; p != q {
+		if p == nil {
+			p = &FreezeChange{}
+		}
+		if q == nil {
+			q = &FreezeChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_EndHold) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_EndHold)
 	if !ok {
@@ -3963,6 +4073,26 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	}
 	if !this.NarrowDependencies.EqualVT(that.NarrowDependencies) {
 		return false
+	}
+	if !this.Surveyed.EqualVT(that.Surveyed) {
+		return false
+	}
+	if len(this.Freezes) != len(that.Freezes) {
+		return false
+	}
+	for i, vx := range this.Freezes {
+		vy := that.Freezes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Freeze{}
+			}
+			if q == nil {
+				q = &Freeze{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if !this.Dependencies.EqualVT(that.Dependencies) {
 		return false
@@ -7362,6 +7492,87 @@ func (m *Request_AnswerHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_FreezeSurvey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FreezeSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FreezeSurvey != nil {
+		size, err := m.FreezeSurvey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_FreezeQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FreezeQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FreezeQuery != nil {
+		size, err := m.FreezeQuery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_FreezeChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FreezeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FreezeChange != nil {
+		size, err := m.FreezeChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_EndHold) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -8280,6 +8491,32 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.Freezes) > 0 {
+		for iNdEx := len(m.Freezes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Freezes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
+	if m.Surveyed != nil {
+		size, err := m.Surveyed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.NarrowDependencies != nil {
 		size, err := m.NarrowDependencies.MarshalToSizedBufferVT(dAtA[:i])
@@ -12785,6 +13022,48 @@ func (m *Request_AnswerHolder) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_FreezeSurvey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FreezeSurvey != nil {
+		l = m.FreezeSurvey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_FreezeQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FreezeQuery != nil {
+		l = m.FreezeQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_FreezeChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FreezeChange != nil {
+		l = m.FreezeChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_EndHold) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -13199,6 +13478,16 @@ func (m *Reply) SizeVT() (n int) {
 	if m.NarrowDependencies != nil {
 		l = m.NarrowDependencies.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Surveyed != nil {
+		l = m.Surveyed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Freezes) > 0 {
+		for _, e := range m.Freezes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Dependencies != nil {
 		l = m.Dependencies.SizeVT()
@@ -17440,6 +17729,129 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_AnswerHolder{AnswerHolder: v}
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeSurvey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_FreezeSurvey); ok {
+				if err := oneof.FreezeSurvey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FreezeSurvey{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_FreezeSurvey{FreezeSurvey: v}
+			}
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_FreezeQuery); ok {
+				if err := oneof.FreezeQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FreezeQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_FreezeQuery{FreezeQuery: v}
+			}
+			iNdEx = postIndex
+		case 93:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_FreezeChange); ok {
+				if err := oneof.FreezeChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FreezeChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_FreezeChange{FreezeChange: v}
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ToCache", wireType)
@@ -19660,6 +20072,76 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.NarrowDependencies = &Dependencies{}
 			}
 			if err := m.NarrowDependencies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surveyed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Surveyed == nil {
+				m.Surveyed = &Surveyed{}
+			}
+			if err := m.Surveyed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Freezes = append(m.Freezes, &Freeze{})
+			if err := m.Freezes[len(m.Freezes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -151,6 +151,8 @@ var operations = tableOf(
 	row(Read, func(o *Request_OpenVersion) Effects { return on(o.OpenVersion.GetFile(), 0, 0) }),
 	row(Read, func(o *Request_SnapshotQuery) Effects { return on(o.SnapshotQuery.GetDir(), 0, 0) }),
 	row(Read, func(o *Request_SnapshotDiff) Effects { return on(o.SnapshotDiff.GetDir(), 0, ReadsPath) }),
+	row(Read, func(o *Request_FreezeSurvey) Effects { return on(o.FreezeSurvey.GetDir(), ReadsInode, ReadsPath) }),
+	row(Read, func(o *Request_FreezeQuery) Effects { return on(o.FreezeQuery.GetFile(), ReadsInode, OnlyLooks) }),
 	noFile[*Request_ListStores](Read, 0),
 	noFile[*Request_AccountQuery](Read, 0),
 	noFile[*Request_KeyQuery](Read, 0),
@@ -202,6 +204,10 @@ var operations = tableOf(
 	}),
 	row(Change, func(o *Request_SnapshotRestore) Effects {
 		return on(o.SnapshotRestore.GetDir(), ReadsInode|ReadsEntries|WritesInode|WritesEntries, ByPath|ReadsPath)
+	}),
+	row(Change, func(o *Request_FreezeChange) Effects {
+		begins := o.FreezeChange.GetAction() == FreezeChange_BEGIN
+		return on(o.FreezeChange.GetDir(), ReadsInode|WritesInode, ByPath|ReadsPath|WritesQuotas|when(begins, TakesSpace))
 	}),
 	row(Change, func(o *Request_Delegate) Effects {
 		return Effects{Traits: Housekeeping | AsksForLease | TakesSpace, Takes: o.Delegate.GetDirs()}

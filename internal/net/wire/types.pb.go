@@ -473,9 +473,13 @@ type Attr struct {
 	// The number of the snapshot that shows the inode so, or SnapshotList, or zero for the present.
 	Snapshot uint64 `protobuf:"varint,18,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// When a Join made the file out of a multipart upload, or zero. It never changes, unless that Join is not committed.
-	Joined        int64 `protobuf:"varint,19,opt,name=joined,proto3" json:"joined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Joined int64 `protobuf:"varint,19,opt,name=joined,proto3" json:"joined,omitempty"`
+	// For the top of an immutable tree, in the present: the number of the tree's snapshot, and the top's handle signature there.
+	FrozenAs        uint64 `protobuf:"varint,90,opt,name=frozen_as,json=frozenAs,proto3" json:"frozen_as,omitempty"`
+	FrozenSignature uint64 `protobuf:"fixed64,91,opt,name=frozen_signature,json=frozenSignature,proto3" json:"frozen_signature,omitempty"`
+	Thawed          bool   `protobuf:"varint,92,opt,name=thawed,proto3" json:"thawed,omitempty"` // it is in the snapshot of a tree that is no longer immutable
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attr) Reset() {
@@ -639,6 +643,27 @@ func (x *Attr) GetJoined() int64 {
 		return x.Joined
 	}
 	return 0
+}
+
+func (x *Attr) GetFrozenAs() uint64 {
+	if x != nil {
+		return x.FrozenAs
+	}
+	return 0
+}
+
+func (x *Attr) GetFrozenSignature() uint64 {
+	if x != nil {
+		return x.FrozenSignature
+	}
+	return 0
+}
+
+func (x *Attr) GetThawed() bool {
+	if x != nil {
+		return x.Thawed
+	}
+	return false
 }
 
 // Digest is a checksum of the whole of one generation.
@@ -1864,7 +1889,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
 	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\x12#\n" +
-	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xd9\x03\n" +
+	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xb9\x04\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1888,7 +1913,10 @@ const file_types_proto_rawDesc = "" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x10\n" +
 	"\x03era\x18\x11 \x01(\x04R\x03era\x12\x1a\n" +
 	"\bsnapshot\x18\x12 \x01(\x04R\bsnapshot\x12\x16\n" +
-	"\x06joined\x18\x13 \x01(\x03R\x06joinedJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\x06joined\x18\x13 \x01(\x03R\x06joined\x12\x1b\n" +
+	"\tfrozen_as\x18Z \x01(\x04R\bfrozenAs\x12)\n" +
+	"\x10frozen_signature\x18[ \x01(\x06R\x0ffrozenSignature\x12\x16\n" +
+	"\x06thawed\x18\\ \x01(\bR\x06thawedJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
 	"\x06Digest\x129\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +

@@ -105,6 +105,9 @@ func (m *Attr) CloneVT() *Attr {
 	r.Era = m.Era
 	r.Snapshot = m.Snapshot
 	r.Joined = m.Joined
+	r.FrozenAs = m.FrozenAs
+	r.FrozenSignature = m.FrozenSignature
+	r.Thawed = m.Thawed
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -662,6 +665,15 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.Joined != that.Joined {
+		return false
+	}
+	if this.FrozenAs != that.FrozenAs {
+		return false
+	}
+	if this.FrozenSignature != that.FrozenSignature {
+		return false
+	}
+	if this.Thawed != that.Thawed {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -1463,6 +1475,33 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.Thawed {
+		i--
+		if m.Thawed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.FrozenSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FrozenSignature))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd9
+	}
+	if m.FrozenAs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrozenAs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Joined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
@@ -2764,6 +2803,15 @@ func (m *Attr) SizeVT() (n int) {
 	if m.Joined != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Joined))
 	}
+	if m.FrozenAs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrozenAs))
+	}
+	if m.FrozenSignature != 0 {
+		n += 10
+	}
+	if m.Thawed {
+		n += 3
+	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
 			l = e.SizeVT()
@@ -3966,6 +4014,55 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenAs", wireType)
+			}
+			m.FrozenAs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrozenAs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenSignature", wireType)
+			}
+			m.FrozenSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FrozenSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thawed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thawed = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)

@@ -253,6 +253,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	}
 	r.side.Go(func() { r.move(ctx) })
 	r.side.Go(func() { r.freeze(ctx) })
+	r.side.Go(func() { r.keepImmutable(ctx) })
 	r.side.Go(func() { r.wanderOn(ctx, r.behind) })
 	r.side.Go(func() { r.watchLosses(ctx) })
 	r.side.Go(func() { r.rewrite(ctx) })

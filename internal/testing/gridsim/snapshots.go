@@ -112,6 +112,7 @@ func useSnapshots(ctx context.Context, c *client.Client, name string) {
 		func() { _ = c.CreateSnapshot(ctx, wanderDir, snapshot, 0) },
 		func() { _ = c.CreateSnapshot(ctx, name, snapshot, 0) },
 		func() { _ = c.DeleteSnapshot(ctx, oneOf(wanderDir, name), snapshot) },
+		func() { _, _ = c.Freeze(ctx, name), c.ThawKeeping(ctx, name, oneOf(0, 5*time.Second)) },
 		func() { _, _ = c.RestoreSnapshot(ctx, oneOf(wanderDir, name), snapshot) },
 		func() {
 			c.DiffSnapshots(ctx, wanderDir, snapshot, "")(func(client.Difference, error) bool { return true })

@@ -26,6 +26,7 @@ const (
 	Past                 // an earlier version, a deleted file, a list of snapshots, or a possibly stale answer about a snapshot
 	Snapshot             // a file of a snapshot, or the attributes of a directory there
 	snapshotListing      // an open of such a directory
+	Immutable            // an open of a file in an immutable tree, whose close has nothing to wait for
 )
 
 // Terms decides every time-out and flag that the mount gives, but for a look-up or a listing in a snapshot: see Loan.
@@ -39,6 +40,8 @@ func (kind Kind) Terms() Terms {
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	case Snapshot: // whoever has the node is given its attributes with no check
 		return Terms{Attrs: LoanTerm, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	case Immutable:
+		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	case snapshotListing:
 		return Terms{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_CACHE_DIR}
 	default:
@@ -46,10 +49,10 @@ func (kind Kind) Terms() Terms {
 	}
 }
 
-// Negotiate sets what the kernel is told of caching, once, for the whole mount.
-func Negotiate(o *fuse.MountOptions) {
-	o.DisableReadDirPlus = true    // with time-outs of zero the kernel would look each entry up again anyway
-	o.EnableSymlinkCaching = false // so that the mount can refuse to have a link followed
+// Negotiate sets what the kernel is told of caching, once, for the whole mount. A public one is of an immutable tree that anyone may read.
+func Negotiate(o *fuse.MountOptions, public bool) {
+	o.DisableReadDirPlus = true     // with time-outs of zero the kernel would look each entry up again anyway
+	o.EnableSymlinkCaching = public // elsewhere the mount can refuse to have a link followed
 	o.ExtraCapabilities |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
 	o.DisabledCapabilities |= fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA

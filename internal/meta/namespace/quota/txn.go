@@ -19,6 +19,8 @@ type Txn struct {
 	Resize Resize
 	// NewestSnapshot remembers that of the last project to be asked about, so that a change reads it once.
 	NewestSnapshot struct{ Project, Number uint64 }
+	// Climbed likewise remembers which freezes cover which directories.
+	Climbed Climbed
 	// Imaged is how many of the bytes that it writes are kept for snapshots.
 	Imaged int
 	// Warm says that its accounts have lately been written, and probably will be again before its turn. See kv.AddLast.
@@ -27,6 +29,13 @@ type Txn struct {
 	failure error
 	entries []entry
 	usual   [3]entry // room for one inode's subjects
+}
+
+// Climbed is what package namespace has found out about immutable trees.
+type Climbed struct {
+	Asked, Any bool                // whether the grid has any freeze
+	Over       map[uint64][]uint64 // by directory
+	Own        bool                // no other transaction shares that map
 }
 
 type entry struct {

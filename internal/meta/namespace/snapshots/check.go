@@ -7,8 +7,8 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 )
 
-// Check reports every way in which the tables break this package's invariants, and visits each image that can be read.
-func Check(r kv.Reader, visit func(*Image), report func(fault string)) {
+// Check reports every way in which the tables break this package's invariants, and visits each image and freeze that can be read.
+func Check(r kv.Reader, visit func(*Image), visitFreeze func(*Snapshot), report func(fault string)) {
 	require := func(ok bool, format string, args ...any) bool {
 		if !ok {
 			report(fmt.Sprintf(format, args...))
@@ -19,8 +19,13 @@ func Check(r kv.Reader, visit func(*Image), report func(fault string)) {
 	each := func(table kv.Prefix, check func(key, value []byte)) {
 		r.Scan(table.Key(), kv.PrefixEnd(table.Key()), func(key, value []byte) bool { check(key, value); return true })
 	}
+	freezes := map[uint32]uint64{}
 	each(kv.SnapshotTable, func(key, value []byte) {
 		s, err := decodeSnapshot(key, value)
+		if err == nil && IsFreeze(s.Project) {
+			freezes[s.By]++
+			visitFreeze(s)
+		}
 		named, _ := firstNumber(r, nameKey(s.Project, s.Name))
 		project, _ := firstNumber(r, kv.SnapshotOwnerTable.Key(s.Number))
 		newest, _ := Newest(r, s.Project)
@@ -28,6 +33,15 @@ func Check(r kv.Reader, visit func(*Image), report func(fault string)) {
 		require(err == nil && named == s.Number && project == s.Project && s.Number <= min(newest, last),
 			"the records of snapshot %d of project %d disagree", s.Number, s.Project)
 	})
+	require(AnyFreeze(r) == (len(freezes) > 0), "%d users have immutable trees, and the mark of that disagrees", len(freezes))
+	each(kv.FreezeTable, func(key, _ []byte) {
+		if uid := uint32(numberIn(key, 0)); len(key) > kv.PrefixLen {
+			count, _ := firstNumber(r, key)
+			require(count == freezes[uid], "user %d counts %d immutable trees, and has %d", uid, count, freezes[uid])
+			delete(freezes, uid)
+		}
+	})
+	require(len(freezes) == 0, "%d users have immutable trees, and count none", len(freezes))
 	each(kv.ImageTable, func(key, value []byte) {
 		if image, err := decodeImage(key, value); require(err == nil, "%v", err) {
 			unlisted := func(k Keeper) bool { return !has(indexKey(k, image.Key)) }

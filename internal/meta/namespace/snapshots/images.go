@@ -46,7 +46,7 @@ func (ks Keepers) Showing(r kv.Reader, stamp uint64) (showing Keepers) {
 			continue
 		}
 		// Through is nearly always a snapshot that still exists. A scan would keep the change from being run ahead.
-		if _, exists := r.Get(kv.SnapshotOwnerTable.Key(k.Through)); exists || firstFrom(r, k.Project, stamp) <= k.Through {
+		if Exists(r, k.Through) || firstFrom(r, k.Project, stamp) <= k.Through {
 			showing = append(showing, k)
 		}
 	}

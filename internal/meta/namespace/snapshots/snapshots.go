@@ -21,6 +21,7 @@
 //	~x project through key      the index: an image's stamp and until
 //	~m project                  how many entries it has in the index
 //	~b key 0 until ordinal      a note that lasts as long as that image
+//	~F                          there is some freeze; with a user added, how many are theirs
 //	~w project number           a sweep, after that snapshot's deletion
 //	~r project number ...       the progress of a restore, which that sweep also deletes
 //
@@ -50,6 +51,7 @@ type Snapshot struct {
 	Bytes, Files    int64
 	// Stopgap marks a scheduled snapshot that was taken while the allowance was spent: see maxStopgaps.
 	Stopgap bool
+	Freeze  Freeze
 }
 
 func (s *Snapshot) key() []byte { return kv.SnapshotTable.Key(s.Project, s.Number) }
@@ -60,7 +62,7 @@ func nameKey(project uint64, name string) []byte {
 
 func (s *Snapshot) encode() []byte {
 	w := codec.NewWriter(40 + len(s.Name)).Bytes([]byte(s.Name)).Int(s.Taken).Int(s.LockedUntil)
-	return w.Uint32(s.By).Uint(bit(s.Scheduled)).Int(s.Bytes).Int(s.Files).Uint(bit(s.Stopgap))
+	return s.Freeze.append(w.Uint32(s.By).Uint(bit(s.Scheduled)).Int(s.Bytes).Int(s.Files).Uint(bit(s.Stopgap)))
 }
 
 func bit(set bool) uint64 {
@@ -80,7 +82,10 @@ func numberIn(key []byte, index int) uint64 {
 
 func decodeSnapshot(key, value []byte) (*Snapshot, error) {
 	r := codec.NewReader(value)
-	s := &Snapshot{numberIn(key, 0), numberIn(key, 1), string(r.Bytes()), r.Int(), r.Int(), r.Uint32(), r.Uint() != 0, r.Int(), r.Int(), r.Uint() != 0}
+	s := &Snapshot{numberIn(key, 0), numberIn(key, 1), string(r.Bytes()), r.Int(), r.Int(), r.Uint32(), r.Uint() != 0, r.Int(), r.Int(), r.Uint() != 0, Freeze{}}
+	if IsFreeze(s.Project) {
+		s.Freeze = readFreeze(&r)
+	}
 	return s, r.Close("snapshot")
 }
 
@@ -89,7 +94,7 @@ func Touched(touched []wire.Subject, key, value []byte) []wire.Subject {
 	if !kv.SnapshotTable.Owns(key) {
 		return touched
 	}
-	if value == nil {
+	if value == nil || IsFreeze(numberIn(key, 0)) { // answers say whether a tree has been thawed
 		touched = append(touched, wire.SnapshotSubject(numberIn(key, 1)))
 	}
 	return append(touched, wire.SnapshotListSubject(numberIn(key, 0)))
@@ -133,6 +138,12 @@ func ByNumber(r kv.Reader, number uint64) (*Snapshot, error) {
 		return nil, err
 	}
 	return load(r, project, number)
+}
+
+// Exists reports whether there is a snapshot of that number.
+func Exists(r kv.Reader, number uint64) bool {
+	_, found := r.Get(kv.SnapshotOwnerTable.Key(number))
+	return found
 }
 
 // ByName fails with wire.NotFound if there is no such snapshot.
@@ -250,7 +261,9 @@ func (s *Snapshot) add(tx kv.Txn) error {
 	}
 	c.last = max(c.last+1, uint64(max(s.Taken, 0)/int64(time.Millisecond)))
 	c.store(tx)
-	s.Number = c.last
+	if s.Number = c.last; s.Freeze.Top != 0 {
+		s.Project = FreezeKeeper(s.Number).Project
+	}
 	tx.Put(s.key(), s.encode())
 	tx.Put(nameKey(s.Project, s.Name), codec.NewWriter(10).Uint(s.Number))
 	tx.Put(kv.SnapshotOwnerTable.Key(s.Number), codec.NewWriter(10).Uint(s.Project))
@@ -259,6 +272,9 @@ func (s *Snapshot) add(tx kv.Txn) error {
 
 // remove leaves the snapshot's images to a sweep.
 func (s *Snapshot) remove(tx kv.Txn) {
+	if IsFreeze(s.Project) {
+		countFreezes(tx, s.By, -1)
+	}
 	tx.Delete(s.key())
 	tx.Delete(nameKey(s.Project, s.Name))
 	tx.Delete(kv.SnapshotOwnerTable.Key(s.Number))

@@ -77,12 +77,12 @@ func fit(least int, unhurried bool) (stop func()) {
 	}
 }
 
-// bulkProcs is about how many processors a long stream of contents keeps busy.
+// bulkProcs is about how many processors a long stream of contents, or a crowd of callers, keeps busy.
 const bulkProcs = 8
 
 var expected = wait.NewNotifier()
 
-// Expect says that a long stream of contents is passing. To find that out from the load would take a third of a second.
+// Expect says that a long stream of contents is passing, or that a crowd has come. To find that out from the load would take a third of a second.
 func Expect() { expected.Notify() }
 
 // pause sleeps for a tick, and takes more processors meanwhile if a stream is expected.

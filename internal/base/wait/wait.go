@@ -1,5 +1,5 @@
 // Package wait has the two ways in which a goroutine rests: for a time, and until
-// there is work. Neither starts a goroutine or takes a lock. InTime bounds a wait that cannot be ended.
+// there is work. Neither starts a goroutine or takes a lock. InTime bounds a wait that cannot be ended, and a Latch spares a brief one.
 package wait
 
 import (

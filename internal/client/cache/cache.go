@@ -22,9 +22,9 @@ import (
 	"container/list"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -39,7 +39,7 @@ type Options struct {
 type Cache struct {
 	o Options
 
-	mu    sync.Mutex
+	mu    wait.Latch
 	epoch uint64 // of the primary that it deals with; zero if there is none
 	lease lease
 	callbacks

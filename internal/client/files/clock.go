@@ -1,9 +1,9 @@
 package files
 
 import (
-	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -29,7 +29,7 @@ const maxClockDoubt = time.Second
 
 // primaryClock tells the time on the primary's clock, from the replies that have shown it. Its lock is taken last.
 type primaryClock struct {
-	mu               sync.Mutex
+	mu               wait.Latch
 	read             time.Time // when the primary's clock was between the next two; zero if nothing is known
 	earliest, latest int64
 }

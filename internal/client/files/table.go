@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,7 +20,7 @@ const (
 type vnodeTable struct {
 	newVnode func(ino uint64, private bool) *vnode
 
-	mu     sync.RWMutex
+	mu     wait.Latch
 	shared map[uint64]*vnode // by inode
 	users  map[*vnode]int    // of every vnode, shared or private
 	made   uint64            // vnodes, ever
@@ -45,8 +45,8 @@ func (t *vnodeTable) hasRoom(uid uint32) bool {
 
 // checkRoom comes before a file is made, so that a refused open seldom leaves one behind.
 func (t *vnodeTable) checkRoom(caller *wire.Caller) error {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if !t.hasRoom(caller.GetUid()) {
 		return errTooManyOpen
 	}
@@ -98,8 +98,8 @@ func (t *vnodeTable) acquire(ino uint64, private bool) *vnode {
 
 // find returns the inode's sharedFile, or nil if it is not open.
 func (t *vnodeTable) find(ino uint64) *sharedFile {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if v := t.shared[ino]; v != nil {
 		return v.shared()
 	}
@@ -137,8 +137,8 @@ func (t *vnodeTable) release(v *vnode) {
 var errDiscarded = wire.Errorf(wire.Interrupted, "the file was closed without saving")
 
 func (t *vnodeTable) all() []*vnode {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return slices.Collect(maps.Keys(t.users))
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -55,7 +56,7 @@ type Keeper struct {
 	Config
 	behind atomic.Bool // see WritesBehind
 
-	mu sync.Mutex
+	mu wait.Latch
 	machine
 	onUnsafe func() (safe func()) // see WhileUnsafe
 	onSafe   func()               // nil unless some change is unsafe

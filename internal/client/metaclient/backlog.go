@@ -3,9 +3,9 @@ package metaclient
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -30,7 +30,7 @@ var ErrBacklog = errors.New("too many changes are queued for a save to take answ
 
 // A backlog measures the changes that have been started and have no outcome. Its lock is taken last.
 type backlog struct {
-	mu      sync.Mutex
+	mu      wait.Latch
 	bytes   int
 	period  time.Time // when the present one began
 	drained [2]int    // in that period, and the one before

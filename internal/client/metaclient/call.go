@@ -141,5 +141,25 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 		c.flight = nil
 		d.onOutcome(f, reply, err)
 	}
+	if d.unwoken != nil {
+		c.finished, c.reply, c.err = true, reply, err
+		*d.unwoken = append(*d.unwoken, c)
+		return
+	}
 	c.complete(reply, err)
+}
+
+// lockForMany takes the lock, for work that may finish many calls. Their callers are woken once it is
+// free again. To wake one can take longer than all the rest, and the first thing that it wants is the lock.
+func (d *dispatcher) lockForMany() (unlock func()) {
+	var finished []*Call
+	d.mu.Lock()
+	d.unwoken = &finished
+	return func() {
+		d.unwoken = nil
+		d.mu.Unlock()
+		for _, c := range finished {
+			close(c.done)
+		}
+	}
 }

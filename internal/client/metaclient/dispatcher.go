@@ -93,12 +93,13 @@ type dispatcher struct {
 	wake        wait.Notifier // tells the watcher that calls are waiting
 	workers     sync.WaitGroup
 
-	mu       sync.Mutex
+	mu       wait.Latch
 	closed   bool
 	servers  serverSet
 	sessions sessions
 	queries  queries
 	changes  changes
+	unwoken  *[]*Call // see lockForMany
 
 	worked      time.Time // when its last call began, KeepAlives aside
 	probeWanted time.Time // when it last had reason to ping every server, but was idle
@@ -220,6 +221,9 @@ func (d *dispatcher) withServers(f func(*serverSet)) {
 
 // refusal returns the error with which a change would fail at once, if any.
 func (d *dispatcher) refusal() error {
+	if d.servers.allWell.Load() {
+		return nil
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.servers.writable.since.IsZero() {

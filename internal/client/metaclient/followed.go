@@ -3,9 +3,9 @@ package metaclient
 import (
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 // Directories that it has looked up are kept in the same way.
 // See journal/bugs/X979-a-late-change-above-a-save.md.
 type followedLinks struct {
-	mu     sync.Mutex
+	mu     wait.Latch
 	byUser map[uint32]*linkList
 	swept  time.Time
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +56,7 @@ type rangeLeases struct {
 	grantor                 *atomic.Pointer[grantor]
 	toEnd, urgent, recalled wait.Notifier
 
-	mu     sync.Mutex
+	mu     wait.Latch
 	byFile map[leasedFile]*RangeLease
 	saving map[*RangeLease]bool // recalled, and not yet ended
 	ended  []*wire.RangeLeaseName

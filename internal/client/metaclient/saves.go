@@ -15,7 +15,7 @@ var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to 
 // So it first waits for as long as the primary is waiting for stores, which is 15 s at most.
 // Writable ignores the stores: a file that is open may have been truncated, so its saves are worth trying.
 func (r *Router) AwaitWritable(ctx context.Context) error {
-	for {
+	for !r.dispatcher.servers.allWell.Load() {
 		var held, refused bool
 		r.dispatcher.withServers(func(s *serverSet) {
 			held, refused = s.saves() == wire.Availability_HELD || s.meetingPrimary(), s.saves() == wire.Availability_REFUSED
@@ -30,6 +30,7 @@ func (r *Router) AwaitWritable(ctx context.Context) error {
 			return wire.Errorf(wire.KindOf(ctx.Err()), "stopped waiting for stores: %v", ctx.Err())
 		}
 	}
+	return nil
 }
 
 // restartPatience is as long as an upload waits for a store.

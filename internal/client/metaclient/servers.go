@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -28,6 +29,9 @@ type serverSet struct {
 	readable outage // of servers that answer at all
 	newest   outage // of a best server that does not lag its neighbour
 	writable outage // of a primary that takes changes
+
+	// allWell says that there is no outage of that last kind, and that the primary takes saves. Each open and each write asks, so it is read with no lock.
+	allWell *atomic.Bool
 }
 
 func newServerSet(conns []*conn, now time.Time) serverSet {
@@ -36,6 +40,7 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 	}
 	return serverSet{
 		conns:         conns,
+		allWell:       new(atomic.Bool),
 		started:       now,
 		prefersSecond: rand.N(2) == 1,
 		current:       outage{limit: staleAfter, backdating: staleAfter / 4, since: now},
@@ -57,6 +62,7 @@ func (s *serverSet) noteOutages(now time.Time) {
 	s.noted = now
 	s.writable.note(s.writablePrimary(), now)
 	s.noteMarooned(now)
+	s.allWell.Store(s.writable.since.IsZero() && s.saves() == wire.Availability_TAKEN)
 	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER }), now)
 	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_STALE }), now)
 	best := s.bestStale()

@@ -184,8 +184,7 @@ func batchLen(requests []*wire.Request) int {
 // receive takes in a batch from the stream that out belongs to.
 func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	now := time.Now()
-	r.d.mu.Lock()
-	defer r.d.mu.Unlock()
+	defer r.d.lockForMany()()
 	if r.l.out != out {
 		return
 	}

@@ -27,7 +27,7 @@ type Proc struct {
 	device string // the mount's, as /proc/TID/maps shows it
 	// The files "syscall" of the threads that called last stay open, since every
 	// write needs one, and opening it costs several times what reading it does.
-	syscalls [251]syscallFile
+	syscalls [1021]syscallFile
 
 	finders, statters, askers children
 	flusher                   flusher

@@ -30,8 +30,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/base/ranges"
-
 	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
@@ -45,6 +45,8 @@ const (
 	// A turn that has found backlog requests in a row adds another.
 	backlog  = 8
 	maxTurns = 8
+	// One that has found crowd in a row is falling behind, and asks for processors at once.
+	crowd = 32
 
 	tick      = 2 * time.Millisecond
 	idleTicks = 50
@@ -99,7 +101,7 @@ type Device struct {
 	bell    *bell
 	sleeper sleeper
 
-	reading  sync.Mutex
+	reading  wait.Latch
 	turns    [maxTurns]turn
 	received atomic.Uint64
 	watched  atomic.Bool
@@ -233,6 +235,9 @@ func (w *worker) work(t *turn) {
 		t.streak++
 		if t.streak%backlog == 0 {
 			w.addTurn()
+		}
+		if t.streak == crowd {
+			procs.Expect()
 		}
 		unique := header(request).Unique
 		t.current.Store(unique)

@@ -3,13 +3,14 @@ package nodes
 import (
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
 // A Set is some of a mount's open files. It is safe for concurrent use, and takes no lock while it is empty.
 type Set[F comparable] struct {
-	mu    sync.Mutex
+	mu    wait.Latch
 	files map[F]struct{}
 	size  atomic.Int32
 }

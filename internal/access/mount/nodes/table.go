@@ -91,7 +91,7 @@ type Table struct {
 }
 
 type shard struct {
-	mu    sync.Mutex
+	mu    wait.Latch
 	nodes map[uint64]*Node
 }
 

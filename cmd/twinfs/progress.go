@@ -23,11 +23,15 @@ func showWalk(c *client.Client) (hide func()) {
 
 // showProgress is showWalk for any count of files. It draws a bar while it is told how many there are.
 func showProgress(count func() (done, of int64)) (hide func()) {
+	return showText(func() string { return progressText(count()) })
+}
+
+func showText(text func() string) (hide func()) {
 	if !isTerminal(os.Stderr) {
 		return func() {}
 	}
 	display := mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(1))
-	spinner := display.AddSpinner(0, mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return progressText(count()) })))
+	spinner := display.AddSpinner(0, mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return text() })))
 	return func() {
 		spinner.Abort(true)
 		display.Wait()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/relaynode"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
@@ -17,7 +19,7 @@ func init() { register(groupNodes, relayCommand) }
 
 func relayCommand(a *app) *cobra.Command {
 	var o relaynode.Options
-	var memory config.SizeFlag
+	var memory, disk, pinned config.SizeFlag
 	cmd := &cobra.Command{
 		Use:   "relay NAME",
 		Short: "Run a relay at a computing centre",
@@ -26,15 +28,24 @@ func relayCommand(a *app) *cobra.Command {
 Clients with the centre's credential connect to the grid through it, so they need no
 route out, and it keeps what they read, so that each block reaches the centre once.
 It can decrypt neither. ` + "`twinfs node add NAME --centre CENTRE`" + ` sets one up.`,
-		Example: "  twinfs relay harwell-relay1 --cache-memory 32GiB",
+		Example: "  twinfs relay harwell-relay1 --cache-dir /nvme/twinfs --cache-size 3TiB --pin-limit 500GiB",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if o.Grid, err = a.grid(); err != nil {
 				return err
 			}
 			o.Name, o.Site, o.Log, o.CacheBytes = args[0], a.site, a.log.With("node", args[0]), int64(memory)
-			if !cmd.Flags().Changed("cache-memory") {
+			o.DiskBytes, o.UserPinBytes = int64(disk), int64(pinned)
+			switch changed := cmd.Flags().Changed; {
+			case o.CacheDir == "" && (changed("cache-size") || changed("pin-limit") || changed("longest-pin")):
+				return errors.New("--cache-size, --pin-limit and --longest-pin are about the cache on disk; give --cache-dir too")
+			case changed("cache-size") && disk <= 0 || changed("pin-limit") && pinned <= 0 || o.LongestPin <= 0:
+				return errors.New("--cache-size, --pin-limit and --longest-pin must be above zero; leave them out for the defaults")
+			case changed("cache-memory"):
+			case o.CacheDir == "":
 				o.CacheBytes = config.MachineMemory() / 4
+			default: // the kernel caches the disk
+				o.CacheBytes = config.MachineMemory() / 16
 			}
 			if self, listed := o.Grid.Relay(o.Name); listed {
 				defer observe(o.Grid.Credential(o.Name), self.Metrics, o.Log)()
@@ -44,7 +55,11 @@ It can decrypt neither. ` + "`twinfs node add NAME --centre CENTRE`" + ` sets on
 			return relaynode.Run(cmd.Context(), o)
 		},
 	}
-	cmd.Flags().Var(&memory, "cache-memory", "how much of what the centre reads to keep (otherwise a quarter of the machine's memory)")
+	cmd.Flags().Var(&memory, "cache-memory", "how much of what the centre reads to keep in memory (otherwise a quarter of the machine's or, with --cache-dir, a sixteenth)")
+	cmd.Flags().StringVar(&o.CacheDir, "cache-dir", "", "a local `directory` in which to keep it too, across restarts; users' pins need one")
+	cmd.Flags().Var(&disk, "cache-size", "how much to keep in --cache-dir (otherwise half of the room there)")
+	cmd.Flags().Var(&pinned, "pin-limit", "how much of that one user may pin (otherwise a quarter)")
+	human.DurationVar(cmd.Flags(), &o.LongestPin, "longest-pin", relaynode.DefaultLongestPin, "for how long a user may pin it")
 	cmd.Flags().StringVar(&o.Place, lab.PlaceFlag, "", "where on a lab's link the relay is")
 	cmd.Flag(lab.PlaceFlag).Hidden = true
 	return cmd

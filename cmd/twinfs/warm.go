@@ -24,18 +24,32 @@ const (
 	warmBuffer   = 1 << 20
 )
 
-func warmCommand(*app) *cobra.Command {
+func warmCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "warm PATH...",
-		Short: "Fetch files or trees into the cache of the mount that they are on",
+		Short: "Fetch files or trees into the cache of their mount, or pin them at the centre",
 		Long: `Fetch files or trees into the cache of the mount that they are on, so that a job's
 first reads are quick. It needs no credential. Symbolic links inside a tree are not followed.
-The mount keeps only as much as its --cache-memory or --cache-dir holds.`,
-		Example: "  twinfs warm /grid/ada/inputs\n  twinfs warm --json . /grid/software/python",
-		Args:    argCount(1, -1),
+The mount keeps only as much as its --cache-memory or --cache-dir holds.
+
+With --centre, the centre's relays fetch them instead, and keep them on their disks for
+all its mounts. That is a pin. It has the contents as they are now: a file that changes
+is read from the sites again. Run the command again to take in changes, to keep it for
+longer, or to finish one that was interrupted. Each user may pin only so much.`,
+		Example: "  twinfs warm /grid/ada/inputs\n  twinfs warm --json . /grid/software/python\n" +
+			"  twinfs warm --centre --keep 3d /grid/ada/images\n  twinfs warm --list\n  twinfs warm --release /grid/ada/images",
 	}
-	asJSON := cmd.Flags().Bool("json", false, "print the totals as JSON")
+	p, flags := &pinner{app: a}, cmd.Flags()
+	flags.BoolVar(&p.json, "json", false, "print the totals, or each pin, as a line of JSON")
+	flags.BoolVar(&p.centre, "centre", false, "pin them in the centre's relays")
+	flags.StringVar(&p.keep, "keep", "1d", "for how long")
+	flags.BoolVar(&p.list, "list", false, "show your pins; root sees everyone's")
+	flags.BoolVar(&p.release, "release", false, "end your pins of these paths; root ends everyone's")
+	cmd.Args = p.checkArgs
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if p.isAsked() {
+			return p.run(cmd, args)
+		}
 		tops := make([]string, len(args))
 		for i, arg := range args {
 			var err error
@@ -47,10 +61,12 @@ The mount keeps only as much as its --cache-memory or --cache-dir holds.`,
 			}
 		}
 		w := &warming{warn: func(err error) { cmd.PrintErrf("%s: %s\n", cmd.CommandPath(), human.Printable(err.Error())) }}
+		hide := showText(func() string { return human.Bytes(w.bytes.Load()) + " in " + progressText(w.files.Load(), 0) })
 		err := w.run(cmd.Context(), tops)
+		hide()
 		switch files, bytes := w.files.Load(), w.bytes.Load(); {
 		case err != nil:
-		case *asJSON:
+		case p.json:
 			err = writeJSON(cmd.OutOrStdout(), map[string]any{"files": files, "bytes": bytes, "unreadable": w.failed})
 		default:
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "read %s in %s\n", human.Bytes(bytes), human.Count(files, "file"))

@@ -25,10 +25,11 @@ type source interface {
 	FetchBlock(context.Context, *wire.BlockRequest) ([]byte, error)
 }
 
-// A cache keeps encrypted blocks, and evicts the one that was used longest ago. A blob never changes, so no block is ever out of date.
+// A cache keeps encrypted blocks in memory, and evicts the one that was used longest ago. A blob never changes, so no block is ever out of date.
 type cache struct {
 	from  source
 	limit int64
+	shelf *shelf // may be nil
 
 	mu       sync.Mutex
 	bytes    int64
@@ -39,8 +40,9 @@ type cache struct {
 
 // An entryKey has the inode, or a grant for any file would do for a block whose name the client knows.
 type entryKey struct {
-	name relay.Name
-	ino  uint64
+	name   relay.Name
+	ino    uint64
+	length uint32
 }
 
 type entry struct {
@@ -59,7 +61,9 @@ func admissionOf(req *wire.BlockRequest) admission {
 	return sha256.Sum256(shown)
 }
 
-func keyOf(req *wire.BlockRequest) entryKey { return entryKey{relay.Name(req.Name), req.Ino} }
+func keyOf(req *wire.BlockRequest) entryKey {
+	return entryKey{relay.Name(req.Name), req.Ino, uint32(req.Length)}
+}
 
 func newCache(from source, limit int64) *cache {
 	return &cache{from: from, limit: limit, entries: map[entryKey]*entry{}, admitted: map[admission]time.Time{}}
@@ -157,11 +161,28 @@ func (c *cache) noteAdmission(shown admission, asked time.Time) {
 // discard forgets a block that a client has found to be bad.
 func (c *cache) discard(req *wire.BlockRequest) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.entries[keyOf(req)]; e != nil && e.element != nil {
+	e := c.entries[keyOf(req)]
+	found := e != nil && e.element != nil
+	if found {
 		c.removeLocked(e)
+	}
+	c.mu.Unlock()
+	if c.shelf.discard(keyOf(req)) || found {
 		discardedBlocks.Inc()
 	}
+}
+
+// inMemory reports whether a block is there, or is on its way.
+func (c *cache) inMemory(key entryKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entries[key] != nil
+}
+
+// keeps reports whether a block is in memory or on the disk, or is pinned.
+func (c *cache) keeps(key entryKey) bool {
+	here, pinned := c.shelf.find(key)
+	return here || pinned || c.inMemory(key)
 }
 
 func (c *cache) used() int64 {

@@ -17,6 +17,9 @@ var (
 	discardedBlocks = monitor.New.NewCounter(prometheus.CounterOpts{
 		Name: "twinfs_relay_discarded_blocks_total", Help: "Cached blocks that a client has found to be bad.",
 	})
+	diskErrors = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_relay_disk_errors_total", Help: "Times that the cache's disk has failed, hung or lacked a block's file.",
+	})
 )
 
 // Ready implements monitor.Subject.
@@ -33,4 +36,7 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_relay_connections", "Connections that this relay is forwarding.", float64(connections))
 	sheet.Counter("twinfs_relay_forwarded_bytes_total", "What those connections have carried, both ways.", float64(bytes))
 	sheet.Gauge("twinfs_relay_cache_bytes", "The memory that cached blocks take.", float64(s.cache.used()))
+	used, pinned := s.cache.shelf.totals()
+	sheet.Gauge("twinfs_relay_disk_bytes", "The room that cached blocks take on the relay's disk.", float64(used))
+	sheet.Gauge("twinfs_relay_pinned_bytes", "The room there that users' pins have claimed.", float64(pinned))
 }

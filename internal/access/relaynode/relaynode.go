@@ -3,27 +3,28 @@
 //
 // Invariants:
 //   - It serves only its centre's credentials and administrators', and connects only to metadata servers and stores.
-//   - It has no seal, and can decrypt neither a connection nor a block. It writes nothing to disk.
+//   - It has no seal, and can decrypt neither a connection nor a block. Its disk has only encrypted blocks, and pins.
 //   - A block goes only to a client whose grant a store has lately accepted, and who knows the block's name.
-//   - Its memory is bounded. A request that finds no room waits.
+//   - Its memory and disk are bounded. A request that finds no room waits.
+//   - A disk that fails, hangs or loses anything costs a reader only time.
 //
 // Why it is built this way:
 //   - journal/249-a-relay-that-cannot-read.md
+//   - journal/561-a-data-set-at-the-centre.md
 package relaynode
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -40,11 +41,10 @@ const (
 	streamWindow = 256 << 10
 	// busyBytes bounds the blocks that are being fetched or sent, which the cache may not hold.
 	busyBytes = 512 << 20
-	// busyRequests bounds their number. It is under the number of calls that a store allows one relay.
-	busyRequests = 2048
-	partBytes    = 128 << 10
-	// sendLimit is for each part of a block. It keeps a client that hangs from holding the room of others.
-	sendLimit = 10 * time.Second
+	// busyRequests bounds their number. With pinningRequests, it is under the number of calls that a store allows one relay.
+	busyRequests, pinningRequests = 2048, 512
+	// DefaultLongestPin is what Options.LongestPin is unless it is set.
+	DefaultLongestPin = 30 * 24 * time.Hour
 )
 
 // Options say which relay to run, and how.
@@ -55,15 +55,22 @@ type Options struct {
 	Site       string // whose copies it reads first; by default a centre's relays take the sites in turn
 	Place      string // see transport.Dialer
 	Log        *slog.Logger
+
+	CacheDir     string // if set, blocks are kept there too, and can be pinned
+	Disk         vfs.FS // that has it; by default the machine's
+	DiskBytes    int64  // by default, half of the room there
+	UserPinBytes int64  // by default, a quarter of that
+	LongestPin   time.Duration
 }
 
 type server struct {
 	config.Relay
-	directory *directory
-	forwarder *relay.Service
-	cache     *cache
-	busy      *semaphore.Weighted
-	tasks     sync.WaitGroup
+	directory     *directory
+	forwarder     *relay.Service
+	cache         *cache
+	pins          *pinboard // nil with no disk
+	busy, pinning *semaphore.Weighted
+	tasks         sync.WaitGroup
 }
 
 // Run serves until ctx ends.
@@ -72,11 +79,20 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	var shelf *shelf
+	if o.CacheDir != "" {
+		if shelf, err = openShelf(cmp.Or(o.Disk, vfs.Default), o.CacheDir, o.DiskBytes, o.Log); err != nil {
+			o.Log.Error("cannot use --cache-dir; keeping blocks only in memory, and taking no pins", "error", err)
+			diskErrors.Inc()
+		} else {
+			defer shelf.close()
+		}
+	}
 	listener, err := transport.Listen(self.Node())
 	if err != nil {
 		return err
 	}
-	s := &server{Relay: self, directory: newDirectory(dialer, o.Log), busy: semaphore.NewWeighted(busyBytes)}
+	s := &server{Relay: self, directory: newDirectory(dialer, o.Log), busy: semaphore.NewWeighted(busyBytes), pinning: semaphore.NewWeighted(pinningBytes)}
 	stores := storeclient.New(storeclient.Options{Dialer: dialer, Stores: s.directory.stores, Log: o.Log})
 	defer stores.Close()
 	defer s.tasks.Wait()
@@ -85,9 +101,14 @@ func Run(ctx context.Context, o Options) error {
 
 	rpc := transport.NewServer(dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow), grpc.ChainStreamInterceptor(s.screen))
 	s.cache = newCache(stores, o.CacheBytes)
+	if s.cache.shelf = shelf; shelf != nil {
+		s.pins = openPinboard(shelf, o.UserPinBytes, cmp.Or(o.LongestPin, DefaultLongestPin))
+		s.tasks.Go(func() { s.pins.sweep(ctx) })
+	}
 	s.forwarder = &relay.Service{Server: rpc, Dialer: dialer, Find: s.directory.find, Serves: func(config.Node) bool { return true }}
 	wire.RegisterForwarderServer(rpc, s.forwarder)
 	wire.RegisterCentreRelayServer(rpc, s)
+	wire.RegisterPinsServer(rpc, s)
 	for _, meta := range o.Grid.Metas() {
 		s.tasks.Go(func() { s.directory.follow(ctx, meta) })
 	}
@@ -122,9 +143,11 @@ func (o Options) identify() (config.Relay, *transport.Dialer, error) {
 	return self, dialer, nil
 }
 
-func (s *server) admit(ctx context.Context) error {
+func (s *server) admit(ctx context.Context) error { return transport.Error(s.admitToCache(ctx)) }
+
+func (s *server) admitToCache(ctx context.Context) error {
 	if peer := transport.Peer(ctx); peer.Role != auth.RoleAdmin && (peer.Role != auth.RoleCentre || peer.Name != s.Centre) {
-		return transport.Error(wire.Errorf(wire.Unauthorized, "%s serves the centre %s, and not %s", s.Name, s.Centre, peer.Holder()))
+		return wire.Errorf(wire.Unauthorized, "%s serves the centre %s, and not %s", s.Name, s.Centre, peer.Holder())
 	}
 	return nil
 }
@@ -143,62 +166,4 @@ func (s *server) Check(ctx context.Context, req *wire.RelayCheck) (*wire.RelayCh
 		return nil, err
 	}
 	return req, transport.Error(s.Ready())
-}
-
-// Block implements wire.CentreRelayServer.
-func (s *server) Block(req *wire.BlockRequest, stream wire.CentreRelay_BlockServer) error {
-	err := s.block(req, stream)
-	if errors.Is(err, errNotTaken) {
-		return err
-	}
-	return transport.Error(err)
-}
-
-func (s *server) block(req *wire.BlockRequest, stream wire.CentreRelay_BlockServer) error {
-	ctx := stream.Context()
-	peer := transport.Peer(ctx)
-	req.Holder, req.Serial = peer.Holder(), peer.Serial
-	if err := relay.CheckRequest(req); err != nil {
-		return err
-	}
-	if req.Discard {
-		s.cache.discard(req)
-		return nil
-	}
-	cost := max(int64(req.Length), busyBytes/busyRequests)
-	if err := s.busy.Acquire(ctx, cost); err != nil {
-		return err
-	}
-	defer s.busy.Release(cost)
-	block, err := s.cache.get(ctx, req)
-	if err != nil {
-		return err
-	}
-	return s.send(block, stream.Send)
-}
-
-// errNotTaken is no refusal, which would send the client to a store. A client that was only starved asks again.
-var errNotTaken = status.Errorf(codes.DeadlineExceeded, "the client took nothing for %v", sendLimit)
-
-// send needs a goroutine, since only the handler's return can interrupt a stream's Send.
-func (s *server) send(block []byte, sendPart func(*wire.Segment) error) error {
-	sent, stuck := make(chan error, 1), time.NewTimer(sendLimit)
-	defer stuck.Stop()
-	s.tasks.Go(func() {
-		defer close(sent)
-		for part := range slices.Chunk(block, partBytes+relay.BlockOverhead) {
-			if err := sendPart(&wire.Segment{Data: part}); err != nil {
-				sent <- err
-				return
-			}
-			stuck.Reset(sendLimit)
-			servedBytes.Add(float64(len(part)))
-		}
-	})
-	select {
-	case err := <-sent:
-		return err
-	case <-stuck.C:
-		return errNotTaken
-	}
 }

@@ -35,7 +35,8 @@ type Tally struct {
 // Done returns how many files the run has dealt with.
 func (t *Tally) Done() int64 { return t.Changed.Load() + t.Unchanged.Load() + t.Failed.Load() }
 
-func (t *Tally) fail(_ *client.Entry, err error) {
+// Fail counts a failure, and warns of it.
+func (t *Tally) Fail(_ *client.Entry, err error) {
 	t.Failed.Add(1)
 	t.Warn(err)
 }
@@ -73,7 +74,7 @@ func Apply(ctx context.Context, top *client.Entry, recursive bool, change Change
 	if recursive {
 		below = visit
 	}
-	return top.Visit(ctx, visit, tally.fail)
+	return top.Visit(ctx, visit, tally.Fail)
 }
 
 // Chgrp gives files a group, by the grid's number. A symbolic link is changed itself.

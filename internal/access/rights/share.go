@@ -230,7 +230,7 @@ func (s *Sharing) settle(ctx context.Context, above []sway, last func(*mark) *ma
 		if s.owns(e) && errors.Is(err, fs.ErrPermission) {
 			s.Theirs.Add(1)
 		} else {
-			s.Tally.fail(e, err)
+			s.Tally.Fail(e, err)
 		}
 	}
 	var err error
@@ -326,14 +326,14 @@ func List(ctx context.Context, c *client.Client, top *client.Entry, recursive bo
 	}
 	dirs, err := dirsAbove(ctx, c, top)
 	for i := 0; err == nil && i < len(dirs); i++ {
-		err = dirs[i].Visit(ctx, visit, tally.fail)
+		err = dirs[i].Visit(ctx, visit, tally.Fail)
 	}
 	if err != nil {
 		return nil, err
 	} else if recursive {
 		below = visit
 	}
-	return all, top.Visit(ctx, visit, tally.fail)
+	return all, top.Visit(ctx, visit, tally.Fail)
 }
 
 // Blockers returns the directories above a file that someone may not pass through. For a user, groups are all that the user is in.

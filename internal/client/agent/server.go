@@ -75,6 +75,7 @@ func Start(o Options) (*Server, error) {
 	mux.HandleFunc("POST "+drainPath, s.drain)
 	mux.HandleFunc("POST "+uploadPath, s.upload)
 	mux.HandleFunc("POST "+readPath, s.read)
+	mux.HandleFunc("POST "+pinPath, s.pin)
 	mux.HandleFunc("GET "+idPath+"{to}/{id}", s.translate)
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)

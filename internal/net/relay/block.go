@@ -17,7 +17,7 @@ const (
 	// MaxBlock is the most contents that one block may have.
 	MaxBlock = 1 << 20
 	// BlockOverhead is the most that a store adds to them.
-	BlockOverhead = nonceAndTag + auth.MaxBlockSignature
+	BlockOverhead = mostLeaves*(nonceAndTag+sha256.Size) + auth.MaxBlockSignature
 	nonceAndTag   = 12 + 16
 )
 
@@ -30,8 +30,10 @@ type Name [16]byte
 // those bytes, a store can work it out, and no relay sees it. So readers share a block without asking anyone for its key.
 // Any of those readers could encrypt other bytes under the key, so the store also signs the block.
 type BlockKey struct {
-	Name Name
-	aead cipher.AEAD
+	Name   Name
+	aead   cipher.AEAD
+	leaves bool // see leaves.go
+	length uint64
 }
 
 // KeyOf returns the key of the block that a request asks for. The pass covers the inode, the blob and the bounds.
@@ -39,6 +41,9 @@ type BlockKey struct {
 // The copies are added because a blob's uploader can leave a store another copy, with other bytes and the same checksum.
 func KeyOf(pass *wire.Pass, req *wire.BlockRequest) BlockKey {
 	text := []byte("twinfs relay block")
+	if req.Leaves {
+		text = []byte("twinfs relay leaves")
+	}
 	for _, n := range []uint64{uint64(req.Checksum), req.Offset, req.Length} {
 		text = binary.BigEndian.AppendUint64(text, n)
 	}
@@ -50,7 +55,7 @@ func KeyOf(pass *wire.Pass, req *wire.BlockRequest) BlockKey {
 	sum := mac.Sum(nil)
 	block, _ := aes.NewCipher(sum[len(Name{}):])   // it fails only for a key of another length
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // it fails only for another cipher
-	return BlockKey{Name(sum), aead}
+	return BlockKey{Name(sum), aead, req.Leaves, req.Length}
 }
 
 func compareCopies(a, b *wire.Copy) int {
@@ -59,12 +64,18 @@ func compareCopies(a, b *wire.Copy) int {
 
 // Encrypt returns the block for some contents, signed by a store.
 func (k BlockKey) Encrypt(store *auth.Credential, contents []byte) []byte {
+	if k.leaves {
+		return k.encryptLeaves(store, contents)
+	}
 	block := k.aead.Seal(make([]byte, 0, len(contents)+BlockOverhead), nil, contents, nil)
 	return append(block, store.SignBlock(k.digest(block))...)
 }
 
 // Decrypt fills contents from a block, and reports whether a store of the reader's grid made the block as it stands.
 func (k BlockKey) Decrypt(reader *auth.Credential, contents, block []byte) bool {
+	if k.leaves {
+		return k.decryptLeaves(reader, contents, block, 0)
+	}
 	end := len(contents) + nonceAndTag
 	if len(block) < end || reader.CheckBlock(k.digest(block[:end]), block[end:]) != nil {
 		return false
@@ -83,6 +94,9 @@ func CheckRequest(req *wire.BlockRequest) error {
 	const mostBytes, longestSerial = 4 << 10, 64
 	if len(req.Name) != len(Name{}) || req.Length == 0 || req.Length > MaxBlock || req.SizeVT() > mostBytes || len(req.Serial) > longestSerial {
 		return wire.Errorf(wire.Invalid, "a block needs a name, 1 to %d bytes, and a request of at most %d", MaxBlock, mostBytes)
+	}
+	if w := req.Whole; w != nil && (len(w.Name) != len(Name{}) || !req.Leaves || w.Length > MaxBlock || w.Length < req.Length || req.Offset-w.Offset > w.Length-req.Length) {
+		return wire.Errorf(wire.Invalid, "a block must lie within its whole")
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ type Pool struct {
 	asleep  atomic.Bool // the watcher waits for wake
 	partner atomic.Pointer[Pool]
 	detours *Detours
+	caches  bool // the relays' cache serves this credential
 }
 
 // A way is a relay, or the direct route, which has only the first three fields.
@@ -43,6 +44,7 @@ type way struct {
 	channel *grpc.ClientConn
 	pulse   transport.Pulse
 	blocks  chan struct{} // an element for each block that is being asked for
+	pins    chan struct{} // likewise, for each that is being pinned
 	owes    atomic.Bool   // it has been sent something since it was last heard
 	calls   atomic.Int32  // that are waiting for it
 
@@ -59,9 +61,9 @@ func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
 	} else if id.Role == auth.RoleAdmin {
 		listed = d.Grid.RelaysOf(d.Place)
 	}
-	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier()}
+	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier(), caches: true}
 	for _, r := range listed {
-		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce)}
+		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce), pins: make(chan struct{}, pinsAtOnce)}
 		// Dial fails only for another grid's credential, which the servers' dials report.
 		if channel, err := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() }).Feeling(&w.pulse).Dial(r.Node()); err == nil {
 			w.channel = channel

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -38,7 +39,7 @@ var (
 // ReadAt fills as much of the start of contents as the relays can give, and returns how much that is.
 // The caller reads the rest from the stores, and so learns from a store itself whatever is wrong.
 func (p *Pool) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, contents []byte, offset int64) (filled int) {
-	if p == nil || !grant.GetRead() || grant.Ino != ino || offset < 0 {
+	if p == nil || !p.caches || !grant.GetRead() || grant.Ino != ino || offset < 0 {
 		return 0
 	}
 	for filled < len(contents) {
@@ -48,8 +49,9 @@ func (p *Pool) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *
 		if len(pass.GetSeal()) == 0 { // the bytes are inline, or the client's own upload
 			break
 		}
-		req := &wire.BlockRequest{Ino: ino, Blob: blob.Id, Bounds: pass.Bounds, Checksum: blob.Checksum, Offset: at, Length: length, Grant: grant, Copies: blob.Copies}
-		if !p.readBlock(ctx, KeyOf(pass, req), req, contents[filled:][:length]) {
+		req := p.requestFor(ino, blob, pass)
+		req.Offset, req.Length, req.Grant = at, length, grant
+		if !p.readBlock(ctx, keysOf(pass, req), req, contents[filled:][:length]) {
 			break
 		}
 		filled += int(length)
@@ -57,10 +59,28 @@ func (p *Pool) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *
 	return filled
 }
 
-func (p *Pool) readBlock(ctx context.Context, key BlockKey, req *wire.BlockRequest, contents []byte) bool {
-	req.Name = key.Name[:]
+// requestFor returns a request that lacks only its range, its names and its grant.
+func (p *Pool) requestFor(ino uint64, blob *wire.Blob, pass *wire.Pass) *wire.BlockRequest {
+	return &wire.BlockRequest{Ino: ino, Blob: blob.Id, Bounds: pass.Bounds, Checksum: blob.Checksum, Copies: blob.Copies, Leaves: p.direct.Retired()}
+}
+
+// blockKeys are those of a range, and of the whole block that holds it. They may be the same.
+type blockKeys struct{ own, whole BlockKey }
+
+// keysOf also puts their names in the request.
+func keysOf(pass *wire.Pass, req *wire.BlockRequest) (k blockKeys) {
+	k.own = KeyOf(pass, req)
+	k.whole, req.Name = k.own, k.own.Name[:]
+	if offset, length := wholeAround(pass, req.Offset); req.Leaves && length > req.Length {
+		k.whole = KeyOf(pass, &wire.BlockRequest{Checksum: req.Checksum, Offset: offset, Length: length, Copies: req.Copies, Leaves: true})
+		req.Whole = &wire.WholeBlock{Name: k.whole.Name[:], Offset: offset, Length: length}
+	}
+	return k
+}
+
+func (p *Pool) readBlock(ctx context.Context, key blockKeys, req *wire.BlockRequest, contents []byte) bool {
 	patience := keeperTicks
-	for _, w := range p.keepersOf(key.Name) {
+	for _, w := range p.keepersOf(key.whole.Name) {
 		good := false
 		err := p.call(ctx, w, func(ctx context.Context) (err error) {
 			for {
@@ -97,7 +117,7 @@ func (p *Pool) keepersOf(name Name) []*way {
 }
 
 // readFrom fails if the relay sends no block, and otherwise reports whether the block was good.
-func (p *Pool) readFrom(ctx context.Context, w *way, key BlockKey, req *wire.BlockRequest, contents []byte) (good bool, err error) {
+func (p *Pool) readFrom(ctx context.Context, w *way, key blockKeys, req *wire.BlockRequest, contents []byte) (good bool, err error) {
 	select {
 	case w.blocks <- struct{}{}:
 		defer func() { <-w.blocks }()
@@ -106,31 +126,38 @@ func (p *Pool) readFrom(ctx context.Context, w *way, key BlockKey, req *wire.Blo
 	}
 	buffer := blockBuffers.Get().(*[MaxBlock + BlockOverhead]byte)
 	defer blockBuffers.Put(buffer)
-	block, err := w.receive(ctx, req, buffer[:0:len(contents)+BlockOverhead])
-	if err != nil || key.Decrypt(p.direct.Cred, contents, block) {
-		return err == nil, err
+	block, ofWhole, err := w.receive(ctx, req, buffer[:0:max(req.Length, req.Whole.GetLength())+BlockOverhead])
+	if ofWhole && req.Whole != nil {
+		good = err == nil && key.whole.decryptLeaves(p.direct.Cred, contents, block, req.Offset-req.Whole.Offset)
+	} else {
+		good = err == nil && key.own.Decrypt(p.direct.Cred, contents, block)
+	}
+	if err != nil || good {
+		return good, err
+	} else if whole, _ := Whole(req); ofWhole && whole != nil {
+		req = whole
 	}
 	badBlocks.Inc()
 	p.log.Warn("a relay has sent a bad block; reading it from a store", "relay", w.name, "ino", req.Ino)
 	req.Discard = true
-	_, _ = w.receive(ctx, req, nil) // otherwise the next reader tells it
+	_, _, _ = w.receive(ctx, req, nil) // otherwise the next reader tells it
 	return false, nil
 }
 
 // receive appends a relay's answer to block. It stops once that has more than block had room for.
-func (w *way) receive(ctx context.Context, req *wire.BlockRequest, block []byte) ([]byte, error) {
+func (w *way) receive(ctx context.Context, req *wire.BlockRequest, block []byte) (_ []byte, ofWhole bool, err error) {
 	stream, err := wire.NewCentreRelayClient(w.channel).Block(ctx, req)
 	for room := cap(block); err == nil && len(block) <= room; {
 		part := segmentInto{room: block[len(block):]}
 		if err = stream.RecvMsg(&part); err == nil {
 			w.hear()
-			block = append(block, part.Data...) // which are in place already, unless they are too many
+			block, ofWhole = append(block, part.Data...), part.OfWhole // the bytes are in place already, unless they are too many
 		}
 	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return block, err
+	return block, ofWhole, err
 }
 
 // A segmentInto is decoded into room, since the generated decoder appends to a message's bytes.
@@ -142,4 +169,25 @@ type segmentInto struct {
 func (s *segmentInto) UnmarshalVT(data []byte) error {
 	s.Data = s.room
 	return s.Segment.UnmarshalVT(data)
+}
+
+const segmentData protowire.Number = 2
+
+// RoomFor and Filled spare a long segment one copy. See transport.Lend.
+func (s *segmentInto) RoomFor(field protowire.Number, length int) []byte {
+	if field != segmentData || length > cap(s.room) {
+		return nil
+	}
+	return s.room[:length]
+}
+
+func (s *segmentInto) Filled(room, later []byte) error {
+	err := s.Segment.UnmarshalVT(later)
+	s.Data = room
+	return err
+}
+
+// LentSegment returns part of a block, as a Segment that is sent without being copied.
+func LentSegment(data transport.Buffer, ofWhole bool) *transport.Lent {
+	return transport.Lend(segmentData, data, &wire.Segment{OfWhole: ofWhole})
 }

@@ -13,6 +13,7 @@
 // Why it is built this way:
 //   - journal/229-a-way-round-a-cut-path.md
 //   - journal/249-a-relay-that-cannot-read.md
+//   - journal/561-a-data-set-at-the-centre.md
 package relay
 
 import (

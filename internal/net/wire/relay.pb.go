@@ -21,10 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PinRequest_Step int32
+
+const (
+	PinRequest_LIST    PinRequest_Step = 0 // the user's pins. Root, which is uid 0, lists and releases everyone's
+	PinRequest_BEGIN   PinRequest_Step = 1 // replaces the pin by an empty one
+	PinRequest_ADD     PinRequest_Step = 2 // returns once the block is on the relay's disk
+	PinRequest_FINISH  PinRequest_Step = 3 // makes the pin outlast a restart
+	PinRequest_RELEASE PinRequest_Step = 4
+)
+
+// Enum value maps for PinRequest_Step.
+var (
+	PinRequest_Step_name = map[int32]string{
+		0: "LIST",
+		1: "BEGIN",
+		2: "ADD",
+		3: "FINISH",
+		4: "RELEASE",
+	}
+	PinRequest_Step_value = map[string]int32{
+		"LIST":    0,
+		"BEGIN":   1,
+		"ADD":     2,
+		"FINISH":  3,
+		"RELEASE": 4,
+	}
+)
+
+func (x PinRequest_Step) Enum() *PinRequest_Step {
+	p := new(PinRequest_Step)
+	*p = x
+	return p
+}
+
+func (x PinRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PinRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_relay_proto_enumTypes[0].Descriptor()
+}
+
+func (PinRequest_Step) Type() protoreflect.EnumType {
+	return &file_relay_proto_enumTypes[0]
+}
+
+func (x PinRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PinRequest_Step.Descriptor instead.
+func (PinRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"` // a node's name
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	OfWhole       bool                   `protobuf:"varint,150,opt,name=of_whole,json=ofWhole,proto3" json:"of_whole,omitempty"` // in the answer to a BlockRequest: the data are leaves of its whole, and then the tail
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +127,13 @@ func (x *Segment) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Segment) GetOfWhole() bool {
+	if x != nil {
+		return x.OfWhole
+	}
+	return false
 }
 
 // Forwarded counts the connections that a relay is carrying for one account to one server.
@@ -184,9 +247,11 @@ type BlockRequest struct {
 	Copies   []*Copy                `protobuf:"bytes,9,rep,name=copies,proto3" json:"copies,omitempty"`     // the name covers these too; to a store, its own comes first
 	Discard  bool                   `protobuf:"varint,10,opt,name=discard,proto3" json:"discard,omitempty"` // to a relay: the block that it sent was bad. It sends nothing
 	// A relay sets these.
-	Holder        string `protobuf:"bytes,11,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's certificate
-	Serial        string `protobuf:"bytes,12,opt,name=serial,proto3" json:"serial,omitempty"` // likewise
-	Far           bool   `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`      // as in ReadCopy
+	Holder        string      `protobuf:"bytes,11,opt,name=holder,proto3" json:"holder,omitempty"`   // of the client's certificate
+	Serial        string      `protobuf:"bytes,12,opt,name=serial,proto3" json:"serial,omitempty"`   // likewise
+	Far           bool        `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`        // as in ReadCopy
+	Leaves        bool        `protobuf:"varint,150,opt,name=leaves,proto3" json:"leaves,omitempty"` // the block is made of leaves, as from protocol 8. The name covers this too
+	Whole         *WholeBlock `protobuf:"bytes,151,opt,name=whole,proto3" json:"whole,omitempty"`    // to a relay, with leaves: it may answer from this block instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +377,319 @@ func (x *BlockRequest) GetFar() bool {
 	return false
 }
 
+func (x *BlockRequest) GetLeaves() bool {
+	if x != nil {
+		return x.Leaves
+	}
+	return false
+}
+
+func (x *BlockRequest) GetWhole() *WholeBlock {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+// WholeBlock is the largest block that holds the range of a BlockRequest.
+type WholeBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WholeBlock) Reset() {
+	*x = WholeBlock{}
+	mi := &file_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WholeBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WholeBlock) ProtoMessage() {}
+
+func (x *WholeBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WholeBlock.ProtoReflect.Descriptor instead.
+func (*WholeBlock) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WholeBlock) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *WholeBlock) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *WholeBlock) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// Pin is one relay's part of what a user has pinned under one path.
+type Pin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`    // only a label
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`    // chosen at random for each making of it
+	Until         int64                  `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"` // in Unix nanoseconds, by the relay's clock
+	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"` // its maker has added every file
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Pin) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Pin) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Pin) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Pin) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Pin) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Pin) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+type PinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          PinRequest_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=twinfs.v1.PinRequest_Step" json:"step,omitempty"`
+	Pin           *Pin                   `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	KeepNanos     int64                  `protobuf:"varint,3,opt,name=keep_nanos,json=keepNanos,proto3" json:"keep_nanos,omitempty"` // BEGIN
+	Block         *BlockRequest          `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`                           // ADD, to a relay
+	File          *Ref                   `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`                             // ADD, to a mount
+	Absent        []string               `protobuf:"bytes,6,rep,name=absent,proto3" json:"absent,omitempty"`                         // to a mount: the relays that did not answer the BEGIN
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinRequest) Reset() {
+	*x = PinRequest{}
+	mi := &file_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRequest) ProtoMessage() {}
+
+func (x *PinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
+func (*PinRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PinRequest) GetStep() PinRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return PinRequest_LIST
+}
+
+func (x *PinRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+func (x *PinRequest) GetKeepNanos() int64 {
+	if x != nil {
+		return x.KeepNanos
+	}
+	return 0
+}
+
+func (x *PinRequest) GetBlock() *BlockRequest {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *PinRequest) GetFile() *Ref {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *PinRequest) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+type PinReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pins  []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`    // those that were listed, begun, finished or released
+	Limit uint64                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // on one user's bytes
+	// A mount adds up its relays' replies.
+	Relays        uint32   `protobuf:"varint,3,opt,name=relays,proto3" json:"relays,omitempty"` // how many answered
+	Absent        []string `protobuf:"bytes,4,rep,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinReply) Reset() {
+	*x = PinReply{}
+	mi := &file_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinReply) ProtoMessage() {}
+
+func (x *PinReply) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinReply.ProtoReflect.Descriptor instead.
+func (*PinReply) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PinReply) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+func (x *PinReply) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *PinReply) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
+}
+
+func (x *PinReply) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 type KnownStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []*StoreInfo           `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -322,7 +700,7 @@ type KnownStores struct {
 
 func (x *KnownStores) Reset() {
 	*x = KnownStores{}
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +712,7 @@ func (x *KnownStores) String() string {
 func (*KnownStores) ProtoMessage() {}
 
 func (x *KnownStores) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +725,7 @@ func (x *KnownStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownStores.ProtoReflect.Descriptor instead.
 func (*KnownStores) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{4}
+	return file_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KnownStores) GetStores() []*StoreInfo {
@@ -368,16 +746,17 @@ var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\vstore.proto\"-\n" +
+	"\vrelay.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\vstore.proto\"I\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"W\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
+	"\bof_whole\x18\x96\x01 \x01(\bR\aofWhole\"W\n" +
 	"\tForwarded\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
 	"\vconnections\x18\x03 \x01(\rR\vconnections\"\f\n" +
 	"\n" +
-	"RelayCheck\"\xec\x02\n" +
+	"RelayCheck\"\xb3\x03\n" +
 	"\fBlockRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -392,7 +771,42 @@ const file_relay_proto_rawDesc = "" +
 	" \x01(\bR\adiscard\x12\x16\n" +
 	"\x06holder\x18\v \x01(\tR\x06holder\x12\x16\n" +
 	"\x06serial\x18\f \x01(\tR\x06serial\x12\x10\n" +
-	"\x03far\x18\r \x01(\bR\x03far\"U\n" +
+	"\x03far\x18\r \x01(\bR\x03far\x12\x17\n" +
+	"\x06leaves\x18\x96\x01 \x01(\bR\x06leaves\x12,\n" +
+	"\x05whole\x18\x97\x01 \x01(\v2\x15.twinfs.v1.WholeBlockR\x05whole\"P\n" +
+	"\n" +
+	"WholeBlock\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\x85\x01\n" +
+	"\x03Pin\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\"\xa7\x02\n" +
+	"\n" +
+	"PinRequest\x12.\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1a.twinfs.v1.PinRequest.StepR\x04step\x12 \n" +
+	"\x03pin\x18\x02 \x01(\v2\x0e.twinfs.v1.PinR\x03pin\x12\x1d\n" +
+	"\n" +
+	"keep_nanos\x18\x03 \x01(\x03R\tkeepNanos\x12-\n" +
+	"\x05block\x18\x04 \x01(\v2\x17.twinfs.v1.BlockRequestR\x05block\x12\"\n" +
+	"\x04file\x18\x05 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x16\n" +
+	"\x06absent\x18\x06 \x03(\tR\x06absent\"=\n" +
+	"\x04Step\x12\b\n" +
+	"\x04LIST\x10\x00\x12\t\n" +
+	"\x05BEGIN\x10\x01\x12\a\n" +
+	"\x03ADD\x10\x02\x12\n" +
+	"\n" +
+	"\x06FINISH\x10\x03\x12\v\n" +
+	"\aRELEASE\x10\x04\"t\n" +
+	"\bPinReply\x12\"\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.twinfs.v1.PinR\x04pins\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
+	"\x06relays\x18\x03 \x01(\rR\x06relays\x12\x16\n" +
+	"\x06absent\x18\x04 \x03(\tR\x06absent\"U\n" +
 	"\vKnownStores\x12,\n" +
 	"\x06stores\x18\x01 \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent2B\n" +
@@ -403,7 +817,9 @@ const file_relay_proto_rawDesc = "" +
 	"\x05Block\x12\x17.twinfs.v1.BlockRequest\x1a\x12.twinfs.v1.Segment0\x012w\n" +
 	"\x06Blocks\x127\n" +
 	"\x05Admit\x12\x17.twinfs.v1.BlockRequest\x1a\x15.twinfs.v1.RelayCheck\x124\n" +
-	"\x05Fetch\x12\x17.twinfs.v1.BlockRequest\x1a\x10.twinfs.v1.Chunk0\x012G\n" +
+	"\x05Fetch\x12\x17.twinfs.v1.BlockRequest\x1a\x10.twinfs.v1.Chunk0\x0128\n" +
+	"\x04Pins\x120\n" +
+	"\x02Do\x12\x15.twinfs.v1.PinRequest\x1a\x13.twinfs.v1.PinReply2G\n" +
 	"\x0eStoreDirectory\x125\n" +
 	"\x04List\x12\x15.twinfs.v1.RelayCheck\x1a\x16.twinfs.v1.KnownStoresB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
@@ -419,41 +835,56 @@ func file_relay_proto_rawDescGZIP() []byte {
 	return file_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_relay_proto_goTypes = []any{
-	(*Segment)(nil),      // 0: twinfs.v1.Segment
-	(*Forwarded)(nil),    // 1: twinfs.v1.Forwarded
-	(*RelayCheck)(nil),   // 2: twinfs.v1.RelayCheck
-	(*BlockRequest)(nil), // 3: twinfs.v1.BlockRequest
-	(*KnownStores)(nil),  // 4: twinfs.v1.KnownStores
-	(*BlobID)(nil),       // 5: twinfs.v1.BlobID
-	(*Grant)(nil),        // 6: twinfs.v1.Grant
-	(*Copy)(nil),         // 7: twinfs.v1.Copy
-	(*StoreInfo)(nil),    // 8: twinfs.v1.StoreInfo
-	(*Chunk)(nil),        // 9: twinfs.v1.Chunk
+	(PinRequest_Step)(0), // 0: twinfs.v1.PinRequest.Step
+	(*Segment)(nil),      // 1: twinfs.v1.Segment
+	(*Forwarded)(nil),    // 2: twinfs.v1.Forwarded
+	(*RelayCheck)(nil),   // 3: twinfs.v1.RelayCheck
+	(*BlockRequest)(nil), // 4: twinfs.v1.BlockRequest
+	(*WholeBlock)(nil),   // 5: twinfs.v1.WholeBlock
+	(*Pin)(nil),          // 6: twinfs.v1.Pin
+	(*PinRequest)(nil),   // 7: twinfs.v1.PinRequest
+	(*PinReply)(nil),     // 8: twinfs.v1.PinReply
+	(*KnownStores)(nil),  // 9: twinfs.v1.KnownStores
+	(*BlobID)(nil),       // 10: twinfs.v1.BlobID
+	(*Grant)(nil),        // 11: twinfs.v1.Grant
+	(*Copy)(nil),         // 12: twinfs.v1.Copy
+	(*Ref)(nil),          // 13: twinfs.v1.Ref
+	(*StoreInfo)(nil),    // 14: twinfs.v1.StoreInfo
+	(*Chunk)(nil),        // 15: twinfs.v1.Chunk
 }
 var file_relay_proto_depIdxs = []int32{
-	5,  // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
-	6,  // 1: twinfs.v1.BlockRequest.grant:type_name -> twinfs.v1.Grant
-	7,  // 2: twinfs.v1.BlockRequest.copies:type_name -> twinfs.v1.Copy
-	8,  // 3: twinfs.v1.KnownStores.stores:type_name -> twinfs.v1.StoreInfo
-	0,  // 4: twinfs.v1.Forwarder.Forward:input_type -> twinfs.v1.Segment
-	2,  // 5: twinfs.v1.CentreRelay.Check:input_type -> twinfs.v1.RelayCheck
-	3,  // 6: twinfs.v1.CentreRelay.Block:input_type -> twinfs.v1.BlockRequest
-	3,  // 7: twinfs.v1.Blocks.Admit:input_type -> twinfs.v1.BlockRequest
-	3,  // 8: twinfs.v1.Blocks.Fetch:input_type -> twinfs.v1.BlockRequest
-	2,  // 9: twinfs.v1.StoreDirectory.List:input_type -> twinfs.v1.RelayCheck
-	0,  // 10: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
-	2,  // 11: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
-	0,  // 12: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
-	2,  // 13: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
-	9,  // 14: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
-	4,  // 15: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
+	11, // 1: twinfs.v1.BlockRequest.grant:type_name -> twinfs.v1.Grant
+	12, // 2: twinfs.v1.BlockRequest.copies:type_name -> twinfs.v1.Copy
+	5,  // 3: twinfs.v1.BlockRequest.whole:type_name -> twinfs.v1.WholeBlock
+	0,  // 4: twinfs.v1.PinRequest.step:type_name -> twinfs.v1.PinRequest.Step
+	6,  // 5: twinfs.v1.PinRequest.pin:type_name -> twinfs.v1.Pin
+	4,  // 6: twinfs.v1.PinRequest.block:type_name -> twinfs.v1.BlockRequest
+	13, // 7: twinfs.v1.PinRequest.file:type_name -> twinfs.v1.Ref
+	6,  // 8: twinfs.v1.PinReply.pins:type_name -> twinfs.v1.Pin
+	14, // 9: twinfs.v1.KnownStores.stores:type_name -> twinfs.v1.StoreInfo
+	1,  // 10: twinfs.v1.Forwarder.Forward:input_type -> twinfs.v1.Segment
+	3,  // 11: twinfs.v1.CentreRelay.Check:input_type -> twinfs.v1.RelayCheck
+	4,  // 12: twinfs.v1.CentreRelay.Block:input_type -> twinfs.v1.BlockRequest
+	4,  // 13: twinfs.v1.Blocks.Admit:input_type -> twinfs.v1.BlockRequest
+	4,  // 14: twinfs.v1.Blocks.Fetch:input_type -> twinfs.v1.BlockRequest
+	7,  // 15: twinfs.v1.Pins.Do:input_type -> twinfs.v1.PinRequest
+	3,  // 16: twinfs.v1.StoreDirectory.List:input_type -> twinfs.v1.RelayCheck
+	1,  // 17: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
+	3,  // 18: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
+	1,  // 19: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
+	3,  // 20: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
+	15, // 21: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
+	8,  // 22: twinfs.v1.Pins.Do:output_type -> twinfs.v1.PinReply
+	9,  // 23: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -468,13 +899,14 @@ func file_relay_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   5,
 		},
 		GoTypes:           file_relay_proto_goTypes,
 		DependencyIndexes: file_relay_proto_depIdxs,
+		EnumInfos:         file_relay_proto_enumTypes,
 		MessageInfos:      file_relay_proto_msgTypes,
 	}.Build()
 	File_relay_proto = out.File

@@ -421,6 +421,110 @@ var Blocks_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Pins_Do_FullMethodName = "/twinfs.v1.Pins/Do"
+)
+
+// PinsClient is the client API for Pins service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Pins is how a centre's users have its relays keep blocks on their disks.
+type PinsClient interface {
+	Do(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*PinReply, error)
+}
+
+type pinsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewPinsClient(cc grpc.ClientConnInterface) PinsClient {
+	return &pinsClient{cc}
+}
+
+func (c *pinsClient) Do(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*PinReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PinReply)
+	err := c.cc.Invoke(ctx, Pins_Do_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PinsServer is the server API for Pins service.
+// All implementations should embed UnimplementedPinsServer
+// for forward compatibility.
+//
+// Pins is how a centre's users have its relays keep blocks on their disks.
+type PinsServer interface {
+	Do(context.Context, *PinRequest) (*PinReply, error)
+}
+
+// UnimplementedPinsServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedPinsServer struct{}
+
+func (UnimplementedPinsServer) Do(context.Context, *PinRequest) (*PinReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Do not implemented")
+}
+func (UnimplementedPinsServer) testEmbeddedByValue() {}
+
+// UnsafePinsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to PinsServer will
+// result in compilation errors.
+type UnsafePinsServer interface {
+	mustEmbedUnimplementedPinsServer()
+}
+
+func RegisterPinsServer(s grpc.ServiceRegistrar, srv PinsServer) {
+	// If the following call panics, it indicates UnimplementedPinsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Pins_ServiceDesc, srv)
+}
+
+func _Pins_Do_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PinsServer).Do(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Pins_Do_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PinsServer).Do(ctx, req.(*PinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Pins_ServiceDesc is the grpc.ServiceDesc for Pins service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Pins_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "twinfs.v1.Pins",
+	HandlerType: (*PinsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Do",
+			Handler:    _Pins_Do_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "relay.proto",
+}
+
+const (
 	StoreDirectory_List_FullMethodName = "/twinfs.v1.StoreDirectory/List"
 )
 

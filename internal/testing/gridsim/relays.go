@@ -2,9 +2,11 @@ package gridsim
 
 import (
 	"context"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/access/relaynode"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
@@ -12,12 +14,21 @@ import (
 func (c *cluster) addRelay(relay config.Relay) {
 	m := c.addMachine(relay.Name, lab.Centre, nil)
 	m.node = relay.Node()
+	disk := simdisk.New()
+	disk.SyncTime = func() time.Duration { return c.world.SyncTime }
 	m.program = func(ctx context.Context, _ *incarnation) error {
 		grid, err := config.Load(c.grid.Path())
 		if err != nil {
 			return err
 		}
-		return relaynode.Run(ctx, relaynode.Options{Grid: grid, Name: relay.Name, CacheBytes: oneOf[int64](100<<10, 16<<20), Log: m.log})
+		// A relay syncs no block, so it must make do with whatever a crash has left of them.
+		if disk = disk.Copy(); oneOf(true, false) {
+			disk = disk.AfterPowerLoss()
+		}
+		return relaynode.Run(ctx, relaynode.Options{
+			Grid: grid, Name: relay.Name, CacheBytes: oneOf[int64](100<<10, 16<<20), Log: m.log,
+			Disk: disk, CacheDir: oneOf("", dataDir, dataDir), DiskBytes: oneOf[int64](1<<20, 64<<20),
+		})
 	}
 }
 

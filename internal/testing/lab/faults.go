@@ -150,7 +150,10 @@ func wipe(targets []*process) error {
 	if err := kill(targets); err != nil {
 		return err
 	}
-	for _, p := range withDisks(targets) {
+	for _, p := range targets {
+		if p.node.Data == "" { // it is neither a server nor a relay
+			continue
+		}
 		if err := emptyDir(p.node.Data); err != nil {
 			return err
 		}

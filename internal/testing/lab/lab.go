@@ -188,8 +188,10 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		l.gateways = append(l.gateways, p)
 	}
 	for _, r := range grid.RelaysOf(Centre) {
-		p := l.newProcess(r.Name, Centre, config.RoleRelay, r.Name, "--cache-memory=512MiB", "--"+PlaceFlag, Centre)
-		p.web, p.metrics = r.Address, r.Metrics
+		cacheDir := filepath.Join(grid.Dir, "nodes", r.Name)
+		p := l.newProcess(r.Name, Centre, config.RoleRelay, r.Name, "--"+PlaceFlag, Centre,
+			"--cache-memory=256MiB", "--cache-dir", cacheDir)
+		p.web, p.metrics, p.node.Data = r.Address, r.Metrics, cacheDir
 		l.relays = append(l.relays, p)
 	}
 	if err := l.addMounts(o, reserved); err != nil {

@@ -82,6 +82,9 @@ type Options struct {
 	// Site is the site to read from when it is up. The default is the
 	// credential's site, or else the grid's first.
 	Site string
+	// Via names a centre through whose relays to connect, from a machine there that has no route
+	// to the sites. A centre's own credential needs none.
+	Via string
 	// RefuseStale makes reads fail with ErrStale where they would be flagged.
 	RefuseStale bool
 	// RefuseStale keeps old data from a caller that never looks at the flag; there is no gain to measure. It is off because
@@ -154,6 +157,9 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 	}
 	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	router := metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: o.RefuseStale, CacheBytes: o.MetadataCacheBytes, Log: log})
+	if err := router.Relays().Refusal(ctx); err != nil {
+		return nil, errors.Join(err, router.Close())
+	}
 	ids, err := idmap.Load(ctx, router, dialer.Cred.Identity().Role)
 	if err != nil {
 		return nil, errors.Join(err, router.Close())
@@ -174,6 +180,9 @@ func (o Options) dialer(ctx context.Context, configPath string) (*transport.Dial
 		return d, nil
 	}
 	grid, err := config.Load(configPath)
+	if err == nil {
+		err = grid.GoVia(o.Via)
+	}
 	switch {
 	case err != nil:
 		return nil, err

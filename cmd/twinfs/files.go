@@ -82,7 +82,7 @@ func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, err
 		return nil, err
 	}
 	return client.Dial(ctx, grid.Path(), client.Options{
-		Credential: a.credentialPath(grid), Site: a.site, RefuseStale: refuseStale, Umask: fs.FileMode(umask), Log: a.quietLog(ctx),
+		Credential: a.credentialPath(grid), Site: a.site, Via: a.via, RefuseStale: refuseStale, Umask: fs.FileMode(umask), Log: a.quietLog(ctx),
 	})
 }
 

@@ -88,7 +88,7 @@ func oneLine(err error) string {
 // app is what commands share: the global flags, and what follows from them.
 type app struct {
 	configPath string
-	site       string
+	site, via  string
 	credential string
 	log        *slog.Logger
 
@@ -116,6 +116,7 @@ func rootCommand() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG; otherwise the one here, or in /etc/twinfs)")
 	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
+	flags.StringVar(&a.via, "via", os.Getenv("TWINFS_VIA"), "the `centre` whose relays to use, on a machine there with no route to the sites (or set TWINFS_VIA)")
 	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"),
 		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise your token or login, or admin)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
@@ -154,6 +155,14 @@ func newLog(w io.Writer, format string, level slog.Level) (*slog.Logger, error) 
 // grid loads the configuration that was named or, failing that, the one here,
 // or else the machine's.
 func (a *app) grid() (*config.Grid, error) {
+	grid, err := a.findGrid()
+	if err != nil {
+		return nil, err
+	}
+	return grid, grid.GoVia(a.via)
+}
+
+func (a *app) findGrid() (*config.Grid, error) {
 	if a.configPath != "" {
 		return config.Load(a.configPath)
 	}

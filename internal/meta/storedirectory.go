@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -9,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -28,6 +30,23 @@ func (s storeDirectory) List(ctx context.Context, _ *wire.RelayCheck) (*wire.Kno
 			known.Stores, err = catalog.Stores(r)
 		}
 		return err
+	}))
+}
+
+// Maps implements wire.StoreDirectoryServer.
+func (s storeDirectory) Maps(ctx context.Context, asked *wire.CentreUser) (*wire.CentreUser, error) {
+	peer := transport.Peer(ctx)
+	if peer.Role != auth.RoleRelay {
+		return nil, transport.Error(wire.Errorf(wire.Unauthorized, "%s is not a relay", peer.Holder()))
+	}
+	answer := new(wire.CentreUser)
+	return answer, transport.Error(s.readAccounts(func(r kv.Reader) error {
+		if err := namespace.Admit(r, peer); err != nil {
+			return err
+		}
+		user, _ := accounts.LoadUser(r, asked.User) // one that cannot be found is not mapped
+		answer.Mapped = slices.ContainsFunc(user.GetLocals(), func(l *wire.LocalID) bool { return l.Centre == asked.Centre })
+		return nil
 	}))
 }
 

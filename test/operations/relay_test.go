@@ -31,8 +31,10 @@ func startRelayGrid(t *testing.T) *relayGrid {
 	t.Helper()
 	g := &relayGrid{Grid: gridtest.Start(t, "--mounts=0", "--stores=2", "--relays=2"), t: t}
 	t.Cleanup(g.reserved.Release)
-	g.Run("user", "add", "ada")
-	g.Run("credential", "issue", "user/ada")
+	for _, user := range []string{"ada", "bob"} { // no centre knows Bob
+		g.Run("user", "add", user)
+		g.Run("credential", "issue", "user/"+user)
+	}
 	for _, centre := range []string{gridtest.Centre, "other"} {
 		g.Run("centre", "add", centre, "--allow-root")
 		g.Run("credential", "issue", "centre/"+centre)
@@ -110,7 +112,7 @@ func TestClientsWithNoRouteOutShareWhatTheirRelaysFetch(t *testing.T) {
 	}
 
 	for _, c := range []struct{ credential, to string }{
-		{"other", "northgate-meta1"}, {"ada", "northgate-meta1"}, {"northgate-store1", "northgate-meta1"}, {"centre-relay2", "northgate-meta1"},
+		{"other", "northgate-meta1"}, {"bob", "northgate-meta1"}, {config.Guest, "northgate-store1"}, {"northgate-store1", "northgate-meta1"}, {"centre-relay2", "northgate-meta1"},
 		{gridtest.Centre, g.Config().Metas()[0].Address}, {gridtest.Centre, "northgate-gateway"}, {gridtest.Centre, "centre-relay2"}, {gridtest.Centre, "witness"},
 	} {
 		d := g.walledIn(c.credential)

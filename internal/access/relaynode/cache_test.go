@@ -38,7 +38,7 @@ func (f *fakeStores) FetchBlock(ctx context.Context, req *wire.BlockRequest) ([]
 
 func request(block byte) *wire.BlockRequest {
 	name := relay.Name{block}
-	return &wire.BlockRequest{Name: name[:], Ino: 7, Grant: &wire.Grant{Ino: 7, Expires: time.Now().Add(time.Minute).UnixNano()}}
+	return &wire.BlockRequest{Name: name[:], Ino: 7, Length: blockBytes - 100, Grant: &wire.Grant{Ino: 7, Expires: time.Now().Add(time.Minute).UnixNano()}}
 }
 
 func withCache(t *testing.T, blocks int64, test func(*testing.T, *cache, *fakeStores)) {

@@ -3,6 +3,7 @@ package relaynode
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +33,8 @@ type directory struct {
 
 	mu             sync.Mutex
 	list           []*wire.StoreInfo
-	heard, current time.Time // when a server last answered, and when one with a lease last gave the list
+	servers        []wire.StoreDirectoryClient // those that have answered, the latest first
+	heard, current time.Time                   // when a server last answered, and when one with a lease last gave the list
 }
 
 func newDirectory(dialer *transport.Dialer, log *slog.Logger) *directory {
@@ -47,15 +49,16 @@ func (d *directory) follow(ctx context.Context, server config.Node) {
 		return
 	}
 	defer channel.Close()
+	client := wire.NewStoreDirectoryClient(channel)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, beat) {
 		var known *wire.KnownStores
 		if d.wantsList() {
-			known, err = wire.NewStoreDirectoryClient(channel).List(ctx, &wire.RelayCheck{})
+			known, err = client.List(ctx, &wire.RelayCheck{})
 		} else {
 			err = transport.Ping(ctx, channel)
 		}
 		if err == nil {
-			d.hear(known)
+			d.hear(client, known)
 		} else if ctx.Err() == nil {
 			d.complaint.Do(func() {
 				d.log.Warn("a metadata server does not answer, or refuses", "server", server.Name, "error", transport.FromError(err))
@@ -70,15 +73,22 @@ func (d *directory) wantsList() bool {
 	return time.Since(d.current) >= listEvery
 }
 
-func (d *directory) hear(known *wire.KnownStores) {
+func (d *directory) hear(from wire.StoreDirectoryClient, known *wire.KnownStores) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.heard = time.Now()
+	d.servers = slices.Insert(slices.DeleteFunc(d.servers, func(s wire.StoreDirectoryClient) bool { return s == from }), 0, from)
 	if known.GetCurrent() {
 		d.list, d.current = known.Stores, d.heard
 	} else if known != nil && time.Since(d.current) > currentLasts {
 		d.list = known.Stores
 	}
+}
+
+func (d *directory) answering() []wire.StoreDirectoryClient {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.servers)
 }
 
 func (d *directory) inTouch() bool {

@@ -2,7 +2,8 @@
 // grid with package relay, and keeps the blocks that the centre reads, so that each crosses to the centre once.
 //
 // Invariants:
-//   - It serves only its centre's credentials and administrators', and connects only to metadata servers and stores.
+//   - Its cache serves only its centre's credentials and administrators'. It forwards for those, for the centre's users, and for guests.
+//   - It connects only to metadata servers and stores, and for a guest only to the first.
 //   - It has no seal, and can decrypt neither a connection nor a block. Its disk has only encrypted blocks, and pins.
 //   - A block goes only to a client whose grant a store has lately accepted, and who knows the block's name.
 //   - Its memory and disk are bounded. A request that finds no room waits.
@@ -67,6 +68,7 @@ type server struct {
 	config.Relay
 	directory     *directory
 	forwarder     *relay.Service
+	users         users
 	cache         *cache
 	pins          *pinboard // nil with no disk
 	busy, pinning *semaphore.Weighted
@@ -93,6 +95,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	s := &server{Relay: self, directory: newDirectory(dialer, o.Log), busy: semaphore.NewWeighted(busyBytes), pinning: semaphore.NewWeighted(pinningBytes)}
+	s.users.centre, s.users.directory = self.Centre, s.directory
 	stores := storeclient.New(storeclient.Options{Dialer: dialer, Stores: s.directory.stores, Log: o.Log})
 	defer stores.Close()
 	defer s.tasks.Wait()
@@ -143,7 +146,7 @@ func (o Options) identify() (config.Relay, *transport.Dialer, error) {
 	return self, dialer, nil
 }
 
-func (s *server) admit(ctx context.Context) error { return transport.Error(s.admitToCache(ctx)) }
+func (s *server) admit(ctx context.Context) error { return transport.Error(s.admitToForward(ctx)) }
 
 func (s *server) admitToCache(ctx context.Context) error {
 	if peer := transport.Peer(ctx); peer.Role != auth.RoleAdmin && (peer.Role != auth.RoleCentre || peer.Name != s.Centre) {

@@ -2,12 +2,13 @@ package relaynode
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/relay"
-	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 func TestX2213OnlyAClientThatTakesNothingIsGivenUp(t *testing.T) {
@@ -15,7 +16,8 @@ func TestX2213OnlyAClientThatTakesNothingIsGivenUp(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var s server
 			defer s.tasks.Wait()
-			err := s.send(make([]byte, relay.MaxBlock), func(*wire.Segment) error { time.Sleep(eachPart); return nil })
+			parts := slices.Repeat([]transport.Buffer{transport.BufferOf(make([]byte, partBytes))}, relay.MaxBlock/partBytes)
+			err := s.send(parts, func(transport.Buffer) error { time.Sleep(eachPart); return nil })
 			if !errors.Is(err, want) {
 				t.Errorf("a client that takes a part every %v got %v", eachPart, err)
 			}

@@ -45,6 +45,7 @@ type Grid struct {
 	Relays   []Relay
 	Issuers  []Issuer
 	Dir      string // the folder of the file
+	Via      string // not in the file: the centre whose relays this process is to use, if its credential names none
 
 	file     string    // its name there, if not FileName
 	typed    []Node    // as the file has them, with data folders that may be relative

@@ -63,3 +63,12 @@ func (g *Grid) checkRelay(r Relay, earlier []Relay) error {
 	}
 	return errors.Join(checkName("the name", r.Name), checkName("the centre", r.Centre), checkAddress(r.Address))
 }
+
+// GoVia sets Via, unless the centre has no relays.
+func (g *Grid) GoVia(centre string) error {
+	if centre != "" && len(g.RelaysOf(centre)) == 0 {
+		return fmt.Errorf("%s lists no relay of a centre %q; check the name, or ask for a newer copy of that file", g.Path(), centre)
+	}
+	g.Via = centre
+	return nil
+}

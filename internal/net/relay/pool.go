@@ -56,12 +56,17 @@ type way struct {
 // NewPool returns the pool for a dialer's credential, or nil if its centre has no relays. The caller closes it.
 func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
 	var listed []config.Relay
-	if id := d.Cred.Identity(); id.Role == auth.RoleCentre {
+	id := d.Cred.Identity()
+	isUser := id.Role == auth.RoleUser || id.Role == auth.RoleGuest
+	switch {
+	case id.Role == auth.RoleCentre:
 		listed = d.Grid.RelaysOf(id.Name)
-	} else if id.Role == auth.RoleAdmin {
-		listed = d.Grid.RelaysOf(d.Place)
+	case id.Role == auth.RoleAdmin:
+		listed = d.Grid.RelaysOf(cmp.Or(d.Grid.Via, d.Place))
+	case isUser:
+		listed = d.Grid.RelaysOf(d.Grid.Via)
 	}
-	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier(), caches: true}
+	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier(), caches: !isUser}
 	for _, r := range listed {
 		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce), pins: make(chan struct{}, pinsAtOnce)}
 		// Dial fails only for another grid's credential, which the servers' dials report.
@@ -142,6 +147,24 @@ func (p *Pool) connect(ctx context.Context, to config.Node) (net.Conn, error) {
 		}
 	}
 	return p.direct.Connect(ctx, to)
+}
+
+// Refusal returns why the relays will not forward for a user, if they say so. Their refusal would otherwise look like a silent grid.
+func (p *Pool) Refusal(ctx context.Context) error {
+	if p == nil || p.caches {
+		return nil
+	}
+	w := p.relays[p.current.Load()]
+	ctx, cancel := context.WithTimeout(ctx, keeperTicks*tick)
+	defer cancel()
+	err := p.call(ctx, w, func(ctx context.Context) error {
+		_, err := wire.NewCentreRelayClient(w.channel).Check(ctx, &wire.RelayCheck{})
+		return err
+	})
+	if transport.FromHandler(err) && wire.KindOf(transport.FromError(err)) == wire.Unauthorized {
+		return transport.FromError(err)
+	}
+	return nil
 }
 
 func (p *Pool) connectThrough(ctx context.Context, w *way, to config.Node) (c net.Conn, err error) {

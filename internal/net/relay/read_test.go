@@ -70,7 +70,7 @@ func TestOnlyTheBlockThatAStoreMadeIsUsed(t *testing.T) {
 		"the relay's":     func(r *wire.BlockRequest) []byte { return forged(r, forwarder) },
 		"another grid's":  func(r *wire.BlockRequest) []byte { return forged(r, foreign.Dialer(foreign.Stores()[0].Name).Cred) },
 		"another's signature": func(r *wire.BlockRequest) []byte {
-			end := r.Length + relay.BlockOverhead - auth.MaxBlockSignature
+			end := r.Length + 12 + 16 // with the nonce and the tag
 			return append(forged(r, reader)[:end], made(r)[end:]...)
 		},
 	} {

@@ -37,7 +37,9 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	ctx := s.Context()
 	peer := transport.Peer(ctx)
 	refusal := wire.Errorf(wire.Unauthorized, "such connections are forwarded only for clients, and not for %s", peer.Holder())
-	if peer.Role.OnlyRedeems() || peer.Role.Server() && r.Dialer.Cred.Identity().Role != auth.RoleMeta {
+	// A guest at a centre may have no other way to show a token.
+	isCentresGuest := peer.Role == auth.RoleGuest && r.Dialer.Cred.Identity().Role == auth.RoleRelay
+	if peer.Role.OnlyRedeems() && !isCentresGuest || peer.Role.Server() && r.Dialer.Cred.Identity().Role != auth.RoleMeta {
 		return refusal
 	}
 	first, err := s.Recv()
@@ -52,6 +54,8 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	switch relay := r.Dialer.Cred.Identity().Name; {
 	case !known:
 		return wire.Errorf(wire.Unauthorized, "%s does not forward to %.64q, which is no node of the grid", relay, first.To)
+	case isCentresGuest && to.Role != config.RoleMeta:
+		return refusal
 	case peer.Role.Server() && peer.Role != auth.RoleStore && to.Role != config.RoleStore:
 		return refusal // voters judge one another by what they can reach, so a detour would hide a fault from them
 	case !r.Serves(to):

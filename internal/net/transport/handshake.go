@@ -232,9 +232,9 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	return c, info, nil
 }
 
-// admit keeps guests and gateways from all but the servers that give out short-lived certificates.
+// admit keeps guests and gateways from all but the servers that give out short-lived certificates, and a guest's way to those.
 func (h *handshaker) admit(id auth.Identity) error {
-	if id.Role.OnlyRedeems() && h.cred.Identity().Role != auth.RoleMeta {
+	if own := h.cred.Identity().Role; id.Role.OnlyRedeems() && own != auth.RoleMeta && (id.Role != auth.RoleGuest || own != auth.RoleRelay) {
 		return wire.Errorf(wire.Unauthorized, "%s may only ask a metadata server for short-lived certificates", id.Holder())
 	}
 	return nil

@@ -690,6 +690,66 @@ func (x *PinReply) GetAbsent() []string {
 	return nil
 }
 
+type CentreUser struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Centre        string                 `protobuf:"bytes,1,opt,name=centre,proto3" json:"centre,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Mapped        bool                   `protobuf:"varint,3,opt,name=mapped,proto3" json:"mapped,omitempty"` // in the answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CentreUser) Reset() {
+	*x = CentreUser{}
+	mi := &file_relay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CentreUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CentreUser) ProtoMessage() {}
+
+func (x *CentreUser) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CentreUser.ProtoReflect.Descriptor instead.
+func (*CentreUser) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CentreUser) GetCentre() string {
+	if x != nil {
+		return x.Centre
+	}
+	return ""
+}
+
+func (x *CentreUser) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *CentreUser) GetMapped() bool {
+	if x != nil {
+		return x.Mapped
+	}
+	return false
+}
+
 type KnownStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []*StoreInfo           `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -700,7 +760,7 @@ type KnownStores struct {
 
 func (x *KnownStores) Reset() {
 	*x = KnownStores{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +772,7 @@ func (x *KnownStores) String() string {
 func (*KnownStores) ProtoMessage() {}
 
 func (x *KnownStores) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +785,7 @@ func (x *KnownStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownStores.ProtoReflect.Descriptor instead.
 func (*KnownStores) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KnownStores) GetStores() []*StoreInfo {
@@ -806,7 +866,12 @@ const file_relay_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x0e.twinfs.v1.PinR\x04pins\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
 	"\x06relays\x18\x03 \x01(\rR\x06relays\x12\x16\n" +
-	"\x06absent\x18\x04 \x03(\tR\x06absent\"U\n" +
+	"\x06absent\x18\x04 \x03(\tR\x06absent\"P\n" +
+	"\n" +
+	"CentreUser\x12\x16\n" +
+	"\x06centre\x18\x01 \x01(\tR\x06centre\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
+	"\x06mapped\x18\x03 \x01(\bR\x06mapped\"U\n" +
 	"\vKnownStores\x12,\n" +
 	"\x06stores\x18\x01 \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent2B\n" +
@@ -819,9 +884,10 @@ const file_relay_proto_rawDesc = "" +
 	"\x05Admit\x12\x17.twinfs.v1.BlockRequest\x1a\x15.twinfs.v1.RelayCheck\x124\n" +
 	"\x05Fetch\x12\x17.twinfs.v1.BlockRequest\x1a\x10.twinfs.v1.Chunk0\x0128\n" +
 	"\x04Pins\x120\n" +
-	"\x02Do\x12\x15.twinfs.v1.PinRequest\x1a\x13.twinfs.v1.PinReply2G\n" +
+	"\x02Do\x12\x15.twinfs.v1.PinRequest\x1a\x13.twinfs.v1.PinReply2}\n" +
 	"\x0eStoreDirectory\x125\n" +
-	"\x04List\x12\x15.twinfs.v1.RelayCheck\x1a\x16.twinfs.v1.KnownStoresB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x04List\x12\x15.twinfs.v1.RelayCheck\x1a\x16.twinfs.v1.KnownStores\x124\n" +
+	"\x04Maps\x12\x15.twinfs.v1.CentreUser\x1a\x15.twinfs.v1.CentreUserB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -836,7 +902,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_relay_proto_goTypes = []any{
 	(PinRequest_Step)(0), // 0: twinfs.v1.PinRequest.Step
 	(*Segment)(nil),      // 1: twinfs.v1.Segment
@@ -847,25 +913,26 @@ var file_relay_proto_goTypes = []any{
 	(*Pin)(nil),          // 6: twinfs.v1.Pin
 	(*PinRequest)(nil),   // 7: twinfs.v1.PinRequest
 	(*PinReply)(nil),     // 8: twinfs.v1.PinReply
-	(*KnownStores)(nil),  // 9: twinfs.v1.KnownStores
-	(*BlobID)(nil),       // 10: twinfs.v1.BlobID
-	(*Grant)(nil),        // 11: twinfs.v1.Grant
-	(*Copy)(nil),         // 12: twinfs.v1.Copy
-	(*Ref)(nil),          // 13: twinfs.v1.Ref
-	(*StoreInfo)(nil),    // 14: twinfs.v1.StoreInfo
-	(*Chunk)(nil),        // 15: twinfs.v1.Chunk
+	(*CentreUser)(nil),   // 9: twinfs.v1.CentreUser
+	(*KnownStores)(nil),  // 10: twinfs.v1.KnownStores
+	(*BlobID)(nil),       // 11: twinfs.v1.BlobID
+	(*Grant)(nil),        // 12: twinfs.v1.Grant
+	(*Copy)(nil),         // 13: twinfs.v1.Copy
+	(*Ref)(nil),          // 14: twinfs.v1.Ref
+	(*StoreInfo)(nil),    // 15: twinfs.v1.StoreInfo
+	(*Chunk)(nil),        // 16: twinfs.v1.Chunk
 }
 var file_relay_proto_depIdxs = []int32{
-	10, // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
-	11, // 1: twinfs.v1.BlockRequest.grant:type_name -> twinfs.v1.Grant
-	12, // 2: twinfs.v1.BlockRequest.copies:type_name -> twinfs.v1.Copy
+	11, // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
+	12, // 1: twinfs.v1.BlockRequest.grant:type_name -> twinfs.v1.Grant
+	13, // 2: twinfs.v1.BlockRequest.copies:type_name -> twinfs.v1.Copy
 	5,  // 3: twinfs.v1.BlockRequest.whole:type_name -> twinfs.v1.WholeBlock
 	0,  // 4: twinfs.v1.PinRequest.step:type_name -> twinfs.v1.PinRequest.Step
 	6,  // 5: twinfs.v1.PinRequest.pin:type_name -> twinfs.v1.Pin
 	4,  // 6: twinfs.v1.PinRequest.block:type_name -> twinfs.v1.BlockRequest
-	13, // 7: twinfs.v1.PinRequest.file:type_name -> twinfs.v1.Ref
+	14, // 7: twinfs.v1.PinRequest.file:type_name -> twinfs.v1.Ref
 	6,  // 8: twinfs.v1.PinReply.pins:type_name -> twinfs.v1.Pin
-	14, // 9: twinfs.v1.KnownStores.stores:type_name -> twinfs.v1.StoreInfo
+	15, // 9: twinfs.v1.KnownStores.stores:type_name -> twinfs.v1.StoreInfo
 	1,  // 10: twinfs.v1.Forwarder.Forward:input_type -> twinfs.v1.Segment
 	3,  // 11: twinfs.v1.CentreRelay.Check:input_type -> twinfs.v1.RelayCheck
 	4,  // 12: twinfs.v1.CentreRelay.Block:input_type -> twinfs.v1.BlockRequest
@@ -873,15 +940,17 @@ var file_relay_proto_depIdxs = []int32{
 	4,  // 14: twinfs.v1.Blocks.Fetch:input_type -> twinfs.v1.BlockRequest
 	7,  // 15: twinfs.v1.Pins.Do:input_type -> twinfs.v1.PinRequest
 	3,  // 16: twinfs.v1.StoreDirectory.List:input_type -> twinfs.v1.RelayCheck
-	1,  // 17: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
-	3,  // 18: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
-	1,  // 19: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
-	3,  // 20: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
-	15, // 21: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
-	8,  // 22: twinfs.v1.Pins.Do:output_type -> twinfs.v1.PinReply
-	9,  // 23: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
+	9,  // 17: twinfs.v1.StoreDirectory.Maps:input_type -> twinfs.v1.CentreUser
+	1,  // 18: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
+	3,  // 19: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
+	1,  // 20: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
+	3,  // 21: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
+	16, // 22: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
+	8,  // 23: twinfs.v1.Pins.Do:output_type -> twinfs.v1.PinReply
+	10, // 24: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
+	9,  // 25: twinfs.v1.StoreDirectory.Maps:output_type -> twinfs.v1.CentreUser
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -900,7 +969,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

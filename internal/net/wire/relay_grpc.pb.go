@@ -526,6 +526,7 @@ var Pins_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	StoreDirectory_List_FullMethodName = "/twinfs.v1.StoreDirectory/List"
+	StoreDirectory_Maps_FullMethodName = "/twinfs.v1.StoreDirectory/Maps"
 )
 
 // StoreDirectoryClient is the client API for StoreDirectory service.
@@ -535,6 +536,8 @@ const (
 // StoreDirectory is all that a metadata server offers relays.
 type StoreDirectoryClient interface {
 	List(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*KnownStores, error)
+	// Maps says whether a centre has a number for a user.
+	Maps(ctx context.Context, in *CentreUser, opts ...grpc.CallOption) (*CentreUser, error)
 }
 
 type storeDirectoryClient struct {
@@ -555,6 +558,16 @@ func (c *storeDirectoryClient) List(ctx context.Context, in *RelayCheck, opts ..
 	return out, nil
 }
 
+func (c *storeDirectoryClient) Maps(ctx context.Context, in *CentreUser, opts ...grpc.CallOption) (*CentreUser, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CentreUser)
+	err := c.cc.Invoke(ctx, StoreDirectory_Maps_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreDirectoryServer is the server API for StoreDirectory service.
 // All implementations should embed UnimplementedStoreDirectoryServer
 // for forward compatibility.
@@ -562,6 +575,8 @@ func (c *storeDirectoryClient) List(ctx context.Context, in *RelayCheck, opts ..
 // StoreDirectory is all that a metadata server offers relays.
 type StoreDirectoryServer interface {
 	List(context.Context, *RelayCheck) (*KnownStores, error)
+	// Maps says whether a centre has a number for a user.
+	Maps(context.Context, *CentreUser) (*CentreUser, error)
 }
 
 // UnimplementedStoreDirectoryServer should be embedded to have
@@ -573,6 +588,9 @@ type UnimplementedStoreDirectoryServer struct{}
 
 func (UnimplementedStoreDirectoryServer) List(context.Context, *RelayCheck) (*KnownStores, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedStoreDirectoryServer) Maps(context.Context, *CentreUser) (*CentreUser, error) {
+	return nil, status.Error(codes.Unimplemented, "method Maps not implemented")
 }
 func (UnimplementedStoreDirectoryServer) testEmbeddedByValue() {}
 
@@ -612,6 +630,24 @@ func _StoreDirectory_List_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreDirectory_Maps_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CentreUser)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreDirectoryServer).Maps(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreDirectory_Maps_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreDirectoryServer).Maps(ctx, req.(*CentreUser))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreDirectory_ServiceDesc is the grpc.ServiceDesc for StoreDirectory service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -622,6 +658,10 @@ var StoreDirectory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _StoreDirectory_List_Handler,
+		},
+		{
+			MethodName: "Maps",
+			Handler:    _StoreDirectory_Maps_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

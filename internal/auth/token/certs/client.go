@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -107,6 +108,9 @@ type answer[T any] struct {
 // askAny asks the near servers first. One refusal is not the last word: that
 // server may not have heard of a new user yet, or may not reach the issuer.
 func askAny[T any](ctx context.Context, from *transport.Dialer, q question[T]) (*T, error) {
+	relays := relay.NewPool(from, nil)
+	defer relays.Close()
+	from = relays.Carry(from)
 	metas := from.Grid.Metas()
 	near, _ := from.Grid.SiteIndex(from.Site)
 	answers := make(chan answer[T], len(metas))

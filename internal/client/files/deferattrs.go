@@ -14,6 +14,13 @@ import (
 // everyone else from the file, those changes wait for its save, as its bytes do.
 // See journal/103-attributes-wait-for-close.md, and journal/053-calls-that-must-commit.md for what cannot wait.
 
+const (
+	// maxBehindAttrs bounds the bytes of such a save, since whoever recalls the hold waits for them.
+	maxBehindAttrs = 8 << 20
+	// attrsWaitFor is how long the attributes wait for the stores to take those bytes, before they go ahead alone.
+	attrsWaitFor = 250 * time.Millisecond
+)
+
 // deferredAttrs is the change of attributes that a dirty set's save is to make after its edits.
 // It is guarded by vnode.mu.
 type deferredAttrs struct {
@@ -70,8 +77,7 @@ func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wi
 	return v.show(v.base.attr)
 }
 
-// mayDefer holds the conditions other than the hold. The file's bytes must fit inline, so that
-// whoever recalls the hold never waits for the stores.
+// mayDefer holds the conditions other than the hold.
 func (h *Handle) mayDefer(caller *wire.Caller, change *wire.AttrChange) bool {
 	v := h.vnode.shared()
 	switch {
@@ -79,7 +85,7 @@ func (h *Handle) mayDefer(caller *wire.Caller, change *wire.AttrChange) bool {
 		return false
 	case !v.isAsMade() || v.lease != h.made.lease || !v.lease.allows(everything):
 		return false
-	case v.open != nil && (v.open.state != dirtyTaking || v.open.buffered() > v.engine.router.InlineLimit()):
+	case v.open != nil && (v.open.state != dirtyTaking || v.open.buffered() > maxBehindAttrs):
 		return false
 	}
 	return ownerMayAlways(v.base.attr, change)
@@ -111,11 +117,11 @@ func (a *deferredAttrs) show(attr *wire.Attr) {
 	}
 }
 
-// keepAttrsInline saves deferred attributes ahead of a write that is too large to go inline with them.
-func (v *vnode) keepAttrsInline(ctx context.Context, written int) error {
+// limitBehindAttrs saves deferred attributes ahead of a write that is too large to go with them.
+func (v *vnode) limitBehindAttrs(ctx context.Context, written int) error {
 	v.mu.Lock()
 	d := v.open
-	overflows := d != nil && d.attrs != nil && d.buffered()+int64(written) > v.engine.router.InlineLimit()
+	overflows := d != nil && d.attrs != nil && d.buffered()+int64(written) > maxBehindAttrs
 	v.mu.Unlock()
 	if !overflows {
 		return nil
@@ -138,7 +144,22 @@ func (a *deferredAttrs) addTo(body *wire.Save, exists bool) {
 	}
 }
 
-// commitAttrsFirst is for a save whose bytes cannot go inline after all, or must queue. That may take
+// commitAttrsIfSlow has the attributes go ahead unless done is called soon. Done waits for that, if it has begun.
+func (s *save) commitAttrsIfSlow(ctx context.Context) (done func() error) {
+	if s.dirty.attrs == nil {
+		return func() error { return nil }
+	}
+	outcome := make(chan error, 1)
+	timer := s.vnode.engine.clock.AfterFunc(attrsWaitFor, func() { outcome <- s.commitAttrsFirst(ctx) })
+	return func() error {
+		if timer.Stop() {
+			return nil
+		}
+		return <-outcome
+	}
+}
+
+// commitAttrsFirst is for a save whose bytes are slow to reach the stores, or must queue. That may take
 // longer than a recall of the hold would wait.
 func (s *save) commitAttrsFirst(ctx context.Context) error {
 	a, access := s.dirty.attrs, s.author.access

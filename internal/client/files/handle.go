@@ -80,6 +80,8 @@ type writer struct {
 	failed   error     // why it can never save again
 	reported bool      // a flush has returned that
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
+	// closedWork says that such a close has had work to save.
+	closedWork bool
 	closed   bool
 	pattern  pattern
 	under    Guards // that its writers have relied on, besides those of its flags

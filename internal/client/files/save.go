@@ -16,7 +16,8 @@ import (
 )
 
 // flush returns nil once all that this handle has written has been saved, whoever's save took
-// it along. If the file's only writer is closing, its save also ends the lease.
+// it along. If the file's only writer is closing, its save also ends the lease, unless it has
+// written since an earlier close. Its descriptor then has copies, as a job's log has in each child.
 func (h *writer) flush(ctx context.Context, closing bool) error {
 	if err := h.vnode.kind.beforeSave(ctx, h); err != nil {
 		return err
@@ -31,9 +32,10 @@ func (h *writer) flush(ctx context.Context, closing bool) error {
 		deferred.wanted.Store(true)
 	}
 	if err == nil && d != nil {
-		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 && !d.lease.isInRecord() {
+		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 && !d.lease.isInRecord() && !h.closedWork {
 			d.lease.state = leaseEnded
 		}
+		h.closedWork = h.closedWork || closing
 		v.want(d)
 	}
 	v.mu.Unlock()
@@ -273,17 +275,17 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, 
 			return nil, nil, err
 		}
 	}
-	switch plan.Route {
-	case saveplan.Inline:
+	if plan.Route == saveplan.Inline {
 		inline, err := s.buffers[0].Offer(session)
 		return []*wire.Upload{inline}, nil, err
-	case saveplan.Named:
-		named, err := unsaved.Name(ctx, session, t, s.buffers)
-		return named, nil, err
-	default:
-		uploads, err := unsaved.Await(ctx, session, t, s.buffers)
-		return unsaved.Results(uploads), uploads, err
 	}
+	attrsSent := s.commitAttrsIfSlow(ctx)
+	if plan.Route == saveplan.Named {
+		named, err := unsaved.Name(ctx, session, t, s.buffers)
+		return named, nil, cmp.Or(attrsSent(), err)
+	}
+	uploads, err := unsaved.Await(ctx, session, t, s.buffers)
+	return unsaved.Results(uploads), uploads, cmp.Or(attrsSent(), err)
 }
 
 // request builds the commit. It is bound to the lock epoch, so that the primary

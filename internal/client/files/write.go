@@ -182,7 +182,7 @@ func (h *writer) edit(ctx context.Context, e edit) error {
 	if err := h.vnode.engine.buffers.AwaitShare(ctx, h.user()); err != nil {
 		return err
 	}
-	if err := h.vnode.keepAttrsInline(ctx, len(e.data)); err != nil {
+	if err := h.vnode.limitBehindAttrs(ctx, len(e.data)); err != nil {
 		return err
 	}
 	for emptied := false; ; {

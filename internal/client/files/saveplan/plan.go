@@ -55,7 +55,7 @@ type History struct {
 type Plan struct {
 	Route Route
 	// AttrsFirst commits the answered change of attributes by itself, ahead of the bytes. Another client
-	// may be waiting to see that change, and must not have to wait for the stores or a queue.
+	// may be waiting to see that change, and must not have to wait for a second round or a queue.
 	AttrsFirst bool
 }
 
@@ -72,7 +72,7 @@ func Make(f Facts, h History) Plan {
 	case f.Nameable > 0 && f.ReceiptsMayFollow() && (f.Protocol8 || f.Buffers == 1 && f.Nameable <= sizes.Middling):
 		route = Named
 	}
-	return Plan{Route: route, AttrsFirst: f.Attrs && f.Buffers > 0 && (route != Inline || h.Backlog)}
+	return Plan{Route: route, AttrsFirst: f.Attrs && f.Buffers > 0 && (h.Refused || h.Backlog)}
 }
 
 // maxRounds bounds how often one attempt is amended and sent again.

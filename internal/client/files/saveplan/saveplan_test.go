@@ -40,7 +40,7 @@ func TestMake(t *testing.T) {
 		"attributes, small":           {far(smallWithAttrs), History{}, Plan{Route: Inline}},
 		"attributes, small, backlog":  {far(smallWithAttrs), History{Backlog: true}, Plan{Route: Inline, AttrsFirst: true}},
 		"attributes, small, refused":  {far(smallWithAttrs), History{Refused: true}, Plan{Route: Uploaded, AttrsFirst: true}},
-		"attributes, medium":          {far(func(f *Facts) { f.Attrs = true }), History{}, Plan{Route: Named, AttrsFirst: true}},
+		"attributes, medium":          {far(func(f *Facts) { f.Attrs = true }), History{}, Plan{Route: Named}},
 		"attributes without any byte": {Facts{Attrs: true}, History{Backlog: true}, Plan{Route: Uploaded}},
 	} {
 		if got := Make(row.Facts, row.History); got != row.want {

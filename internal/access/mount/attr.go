@@ -207,7 +207,7 @@ func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire
 	}
 	var attr *wire.Attr
 	send := func(file *wire.Ref, byName bool, last *wire.LastName) (err error) {
-		update.ByName, update.LastName = byName, last
+		update.ByName, update.LastName, update.Watching = byName, last, n.watchParent()
 		if attr, err = l.fs.engine.SetAttr(c, c.caller(), file, update); err == nil && file.Ino == n.Ino {
 			touched(attr)
 		} else if err == nil {

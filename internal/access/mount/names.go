@@ -148,7 +148,7 @@ func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 	if err := cmp.Or(l.saveBeforeChange(c, file), file.failedWriter()); err != nil {
 		return stat{}, err
 	}
-	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
+	reply, err := c.askWithGroups(&wire.Request{Watching: file.watchParent(), Op: &wire.Request_Link{Link: &wire.Link{
 		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
 	if err != nil {

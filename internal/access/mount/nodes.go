@@ -43,6 +43,14 @@ func whole(n *nodes.Node) *node {
 // parent returns the directory in which the node was last found, or nil for the root.
 func (n *node) parent() *node { return whole(n.Parent.Load()) }
 
+// watchParent is for a change to the node. If that would cost the mount its answers about the node's directory, it asks for a watch there.
+func (n *node) watchParent() *wire.Watching {
+	if dir := n.parent(); dir != nil && !n.IsDir() && n.Attr.Load().Nlink == 1 {
+		return &wire.Watching{Parent: dir.ref()}
+	}
+	return nil
+}
+
 // lineage returns the directories above a file.
 func (n *node) lineage() (dirs files.Lineage) {
 	for i, dir := 0, n.parent(); i < len(dirs) && dir != nil; i, dir = i+1, dir.parent() {

@@ -171,7 +171,7 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 	return fs.names.changeByName(c, n, func(file *wire.Ref, byName bool, last *wire.LastName) error {
 		set.File, set.ByName, set.LastName = file, byName, last
 		return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
-			_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
+			_, err := fs.router.Do(c, &wire.Request{Caller: caller, Watching: n.watchParent(), Op: &wire.Request_SetXattr{SetXattr: set}})
 			return err
 		})
 	})

@@ -136,9 +136,16 @@ func (m mention) infer(now time.Time, k key) *wire.Reply {
 		return new(wire.Reply)
 	case k.question == wire.AsksLink && e.Target != nil:
 		return &wire.Reply{Data: e.Target}
-	case k.question == wire.AsksXattrNames && !e.Attr.HasXattrs:
+	}
+	return InferXattrs(e.Attr, k.question, k.detail)
+}
+
+// InferXattrs answers a question about extended attributes from an inode's description, or returns nil.
+func InferXattrs(a *wire.Attr, q wire.Question, name string) *wire.Reply {
+	switch {
+	case q == wire.AsksXattrNames && !a.HasXattrs:
 		return new(wire.Reply)
-	case k.question == wire.AsksXattr && !e.Attr.HasXattrs && needsNoRight(k.detail):
+	case q == wire.AsksXattr && !a.HasXattrs && needsNoRight(name):
 		return noAttribute
 	}
 	return nil

@@ -16,6 +16,7 @@ type AttrUpdate struct {
 
 	LastName   *wire.LastName // as in wire.SetAttr
 	ClearSetID bool           // as in wire.SetAttr
+	Watching   *wire.Watching // says where the file was found, if its neighbours are likely to be changed next
 }
 
 // SetAttr changes an inode's attributes, whether it is open or not, and returns once that
@@ -35,7 +36,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 	var reply *wire.Reply
 	err := e.ChangeAttrs(ctx, caller, file, change, func() (err error) {
 		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName, LastName: u.LastName, ClearSetId: u.ClearSetID}
-		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
+		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Watching: u.Watching, Op: &wire.Request_SetAttr{SetAttr: set}})
 		return err
 	})
 	if err != nil {

@@ -76,8 +76,8 @@ func (f *Flight) Watching() *wire.Watching {
 	return f.watching
 }
 
-// begin is told of each change as it is queued. If it returns a Flight, land must follow.
-// The primary would recall each watch that is ended here, so that only saves time.
+// begin is told of each change as it is queued. If it returns a Flight, land must follow. The request's own
+// Watching is not sent, and only says where its file was found. The primary would recall each watch that is ended here, so that only saves time.
 func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 	if !x.enabled {
 		return nil
@@ -122,6 +122,11 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 	if mayAsk && kind == syscall.S_IFDIR {
 		x.want(f, create.Ino)
 	}
+	if dir := req.Watching.GetParent(); mayAsk && dir != nil {
+		if w, _ := x.find(dir.Ino); w == nil && x.want(f, dir.Ino) {
+			f.watching.Parent = dir
+		}
+	}
 	// The plain reply to a save or a creation has the file. The directory's times are of no use beside other changes.
 	plainWillDo := req.GetSave() != nil || create != nil && (create.Answered || x.isBusy(timesKey(create.Dir.GetIno())))
 	if watched && !plainWillDo && f.watching == nil {
@@ -133,10 +138,12 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 	return f
 }
 
-func (x *watches) want(f *Flight, dir uint64) {
-	if callbacks := x.cache.BeginWatch(x.leaseNow(), dir); callbacks != nil {
+func (x *watches) want(f *Flight, dir uint64) (asks bool) {
+	callbacks := x.cache.BeginWatch(x.leaseNow(), dir)
+	if callbacks != nil {
 		f.watching, f.wanted = &wire.Watching{Wanted: append(f.watching.GetWanted(), dir)}, append(f.wanted, callbacks)
 	}
+	return callbacks != nil
 }
 
 // land takes a change's outcome, before its caller has that.

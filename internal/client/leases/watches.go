@@ -150,6 +150,10 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 		}
 	case e.CachedAs == wire.AsksOpen:
 		return x.open(x.inode(req.Caller, part.Ref.GetIno()))
+	case e.CachedAs == wire.AsksXattr, e.CachedAs == wire.AsksXattrNames:
+		if n := x.inode(req.Caller, part.Ref.GetIno()); n != nil {
+			return cache.InferXattrs(n.attr, e.CachedAs, string(e.Detail))
+		}
 	}
 	return nil
 }

@@ -71,6 +71,9 @@ func (c *call) showWatched(req *wire.Request) error {
 			}
 		}
 	}
+	if err := c.showParent(shown, req); err != nil {
+		return err
+	}
 	if c.reply.Watched = shown; len(shown.Granted) == 0 {
 		return nil
 	}
@@ -79,6 +82,18 @@ func (c *call) showWatched(req *wire.Request) error {
 	_, err := accounts.Resolve(accountReads{c.r, resolving.rests}, c.env.Peer, req.Caller)
 	shown.Accounts = resolving.sealDependencies()
 	return err
+}
+
+// showParent is for the directory of a file that is changed. That is only where the client last found the file, and may have gone since.
+func (c *call) showParent(shown *wire.Watched, req *wire.Request) error {
+	dir := req.Watching.Parent
+	if dir == nil || dir.Snapshot != 0 || req.Watching.Names {
+		return nil
+	}
+	if n, err := c.loadDespiteHold(dir); err == nil && n.isDir() && c.mayOfferWatch(n, false) {
+		return c.showInode(shown, req, dir.Ino, true)
+	}
+	return nil
 }
 
 func (c *call) entryOf(part wire.Part) ([]byte, bool) {

@@ -2411,6 +2411,7 @@ type Watching struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wanted        []uint64               `protobuf:"varint,1,rep,packed,name=wanted,proto3" json:"wanted,omitempty"` // directories to be watched: those whose entries it changes, or the one that it makes
 	Names         bool                   `protobuf:"varint,2,opt,name=names,proto3" json:"names,omitempty"`          // only their names are to be watched, which other clients may do too; see GivenName
+	Parent        *Ref                   `protobuf:"bytes,140,opt,name=parent,proto3" json:"parent,omitempty"`       // one more of those wanted: the directory in which the file that it changes was found
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2457,6 +2458,13 @@ func (x *Watching) GetNames() bool {
 		return x.Names
 	}
 	return false
+}
+
+func (x *Watching) GetParent() *Ref {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
 }
 
 // Watched is the answer to Watching. The answer to a change that was sent again may lack it.
@@ -5415,10 +5423,12 @@ func (x *TestLock) GetLock() *Lock {
 // SetLock fails with Locked on a conflict. Reply, unless it unlocks: attr and
 // layout as they are under the lock.
 type SetLock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Lock          *Lock                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
-	Grant         *Grant                 `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"` // shows that the caller has the file open
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Lock  *Lock                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	Grant *Grant                 `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"` // shows that the caller has the file open
+	// The caller will ask until it has the lock. So it takes a place in the file's queue, and the primary may keep the request for a moment.
+	Queues        bool `protobuf:"varint,140,opt,name=queues,proto3" json:"queues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5472,6 +5482,13 @@ func (x *SetLock) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *SetLock) GetQueues() bool {
+	if x != nil {
+		return x.Queues
+	}
+	return false
 }
 
 // AskHolder is for a client that has been refused a lock, or has opened a file that is being_written. The primary sends
@@ -6215,10 +6232,11 @@ const file_meta_proto_rawDesc = "" +
 	"\fhold_granted\x18\x92\x02 \x01(\bR\vholdGranted\x12\x13\n" +
 	"\x04safe\x18\x93\x02 \x01(\bR\x04safe\x12$\n" +
 	"\rbeing_written\x18\xf7\x02 \x01(\bR\fbeingWritten\x12/\n" +
-	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"8\n" +
+	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"a\n" +
 	"\bWatching\x12\x16\n" +
 	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\x12\x14\n" +
-	"\x05names\x18\x02 \x01(\bR\x05names\"\xaa\x01\n" +
+	"\x05names\x18\x02 \x01(\bR\x05names\x12'\n" +
+	"\x06parent\x18\x8c\x01 \x01(\v2\x0e.twinfs.v1.RefR\x06parent\"\xaa\x01\n" +
 	"\aWatched\x12&\n" +
 	"\x05named\x18\x01 \x03(\v2\x10.twinfs.v1.EntryR\x05named\x12(\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x10.twinfs.v1.EntryR\x06inodes\x12\x18\n" +
@@ -6497,11 +6515,12 @@ const file_meta_proto_rawDesc = "" +
 	"\tEXCLUSIVE\x10\x02\"S\n" +
 	"\bTestLock\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12#\n" +
-	"\x04lock\x18\x02 \x01(\v2\x0f.twinfs.v1.LockR\x04lock\"z\n" +
+	"\x04lock\x18\x02 \x01(\v2\x0f.twinfs.v1.LockR\x04lock\"\x93\x01\n" +
 	"\aSetLock\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12#\n" +
 	"\x04lock\x18\x02 \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12&\n" +
-	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"x\n" +
+	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x17\n" +
+	"\x06queues\x18\x8c\x01 \x01(\bR\x06queues\"x\n" +
 	"\tAskHolder\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12(\n" +
 	"\x06opened\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x06opened\x12'\n" +
@@ -6776,83 +6795,84 @@ var file_meta_proto_depIdxs = []int32{
 	114, // 100: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
 	13,  // 101: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
 	115, // 102: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	19,  // 103: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	19,  // 104: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	112, // 105: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	93,  // 106: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	93,  // 107: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	93,  // 108: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	41,  // 109: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	93,  // 110: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	97,  // 111: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	95,  // 112: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	96,  // 113: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	97,  // 114: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	93,  // 115: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	93,  // 116: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	97,  // 117: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	93,  // 118: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	93,  // 119: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	33,  // 120: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	116, // 121: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	33,  // 122: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	93,  // 123: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	46,  // 124: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	2,   // 125: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	117, // 126: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	41,  // 127: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	45,  // 128: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	118, // 129: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	93,  // 130: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	93,  // 131: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	93,  // 132: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	93,  // 133: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	38,  // 134: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	62,  // 135: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	34,  // 136: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	93,  // 137: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	93,  // 138: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	93,  // 139: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	63,  // 140: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	93,  // 141: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	41,  // 142: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	44,  // 143: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	42,  // 144: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	118, // 145: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	93,  // 146: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	42,  // 147: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	93,  // 148: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	97,  // 149: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	49,  // 150: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	50,  // 151: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	41,  // 152: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	119, // 153: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	93,  // 154: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	97,  // 155: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	119, // 156: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	120, // 157: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	121, // 158: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66,  // 159: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	3,   // 160: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	4,   // 161: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	93,  // 162: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	51,  // 163: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	93,  // 164: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	51,  // 165: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	97,  // 166: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	97,  // 167: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	55,  // 168: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
-	5,   // 169: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	31,  // 170: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	29,  // 171: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
-	6,   // 172: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	32,  // 173: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	30,  // 174: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
-	172, // [172:175] is the sub-list for method output_type
-	169, // [169:172] is the sub-list for method input_type
-	169, // [169:169] is the sub-list for extension type_name
-	169, // [169:169] is the sub-list for extension extendee
-	0,   // [0:169] is the sub-list for field type_name
+	93,  // 103: twinfs.v1.Watching.parent:type_name -> twinfs.v1.Ref
+	19,  // 104: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	19,  // 105: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	112, // 106: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	93,  // 107: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	93,  // 108: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	93,  // 109: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	41,  // 110: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	93,  // 111: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	97,  // 112: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	95,  // 113: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	96,  // 114: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	97,  // 115: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	93,  // 116: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	93,  // 117: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	97,  // 118: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	93,  // 119: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	93,  // 120: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	33,  // 121: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	116, // 122: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	33,  // 123: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	93,  // 124: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 125: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 126: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	117, // 127: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 128: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 129: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	118, // 130: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	93,  // 131: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	93,  // 132: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	93,  // 133: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	93,  // 134: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 135: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 136: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 137: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	93,  // 138: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	93,  // 139: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	93,  // 140: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 141: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	93,  // 142: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 143: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 144: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 145: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	118, // 146: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	93,  // 147: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 148: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	93,  // 149: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	97,  // 150: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 151: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 152: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 153: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	119, // 154: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	93,  // 155: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	97,  // 156: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	119, // 157: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	120, // 158: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	121, // 159: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 160: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 161: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 162: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	93,  // 163: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 164: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	93,  // 165: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 166: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	97,  // 167: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	97,  // 168: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 169: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 170: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	31,  // 171: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 172: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 173: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 174: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 175: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	173, // [173:176] is the sub-list for method output_type
+	170, // [170:173] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -8,7 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Waiters for a lock only ask again, so no server has a queue in which to find a deadlock. Instead a mount
+// The queue of a lock's waiters (package lockqueue) does not know which of them are processes. So a mount
 // tells the primary of each wait that lasts, every second. Nobody says when one ends.
 
 const (

@@ -21,7 +21,7 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 		return f.tryLock(c, lock)
 	}
 	// The first try is not interrupted, since a lock that is free involves no wait.
-	if err := f.lock(c, c, lock.CloneVT(), false); !errors.Is(err, wire.Locked) {
+	if err := f.lock(c, c, files.LockRequest{Lock: lock.CloneVT(), Queues: true}); !errors.Is(err, wire.Locked) {
 		return err
 	}
 	wait, stop := context.WithCancel(c)
@@ -30,7 +30,7 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 		defer stop()
 		ended <- f.watchWait(wait, c, lock)
 	}()
-	err := f.lock(wait, c, lock.CloneVT(), true)
+	err := f.lock(wait, c, files.LockRequest{Lock: lock.CloneVT(), Wait: true})
 	stop()
 	why := <-ended
 	if err != nil && c.fs.stopping.Load() {
@@ -38,7 +38,7 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 	}
 	if (errors.Is(err, wire.Unknown) || err != nil && why == errno(unix.EDEADLK)) && c.Err() == nil {
 		// The end of the wait may have left a request unanswered. Asking again settles it.
-		if err = f.lock(c, c, lock.CloneVT(), false); errors.Is(err, wire.Locked) {
+		if err = f.lock(c, c, files.LockRequest{Lock: lock.CloneVT()}); errors.Is(err, wire.Locked) {
 			return why
 		}
 	}
@@ -80,7 +80,7 @@ const maxLockRaces = 8
 // tryLock takes a lock unless it has a live holder.
 func (f *openFile) tryLock(c *call, lock *wire.Lock) error {
 	for races := 0; ; races++ {
-		refusal := f.lock(c, c, lock, false)
+		refusal := f.lock(c, c, files.LockRequest{Lock: lock})
 		if !errors.Is(refusal, wire.Locked) || races == maxLockRaces {
 			return refusal
 		}
@@ -114,8 +114,8 @@ func (f *openFile) testLock(c *call, lock *wire.Lock) (*wire.Lock, error) {
 
 // lock sets a lock. Taking one brings the vnode up to date, and the kernel's pages
 // must follow it. Releasing or weakening one saves, which takes in what is still in those pages.
-func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool) error {
-	held := f.node.lockers.Load() > 0
+func (f *openFile) lock(ctx context.Context, c *call, request files.LockRequest) error {
+	lock, held := request.Lock, f.node.lockers.Load() > 0
 	if !f.locked.Swap(true) {
 		f.node.lockers.Add(1)
 		c.fs.locks.locked.Add(f)
@@ -132,7 +132,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 		unsaved = k.SettleStores(caller.Locked) // Lock tells the holder of an exclusive lock of what is dropped
 		k.Saved()
 	}
-	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().LocksOpenFile() }}
+	request.OfOpenFile = func() bool { return c.systemCall().LocksOpenFile() }
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
 		return cmp.Or(err, unsaved)
 	}

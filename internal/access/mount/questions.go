@@ -33,9 +33,15 @@ func (fs *fileSystem) answerQuestion(ctx context.Context, filesOpened []uint64) 
 	return slices.DeleteFunc(unfinished, func(ino uint64) bool { return ino == 0 })
 }
 
-// releaseClosed returns once the locks of the files that have been closed are gone.
+// releaseClosed returns once the locks that no program has are gone: those of the files that have been closed, and the spares.
 func (fs *fileSystem) releaseClosed(ctx context.Context) {
-	fs.awaitReleases(ctx, fs.locks.locked.List())
+	locked := fs.locks.locked.List()
+	var spares sync.WaitGroup
+	for _, f := range locked {
+		spares.Go(func() { f.GiveBackSpareLocks(ctx) })
+	}
+	fs.awaitReleases(ctx, locked)
+	spares.Wait()
 }
 
 // awaitReleases returns once those of some open files that the kernel has let go of have been saved and unlocked.

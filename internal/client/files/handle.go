@@ -82,9 +82,9 @@ type writer struct {
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
 	// closedWork says that such a close has had work to save.
 	closedWork bool
-	closed   bool
-	pattern  pattern
-	under    Guards // that its writers have relied on, besides those of its flags
+	closed     bool
+	pattern    pattern
+	under      Guards // that its writers have relied on, besides those of its flags
 }
 
 func (v *vnode) newHandle(access *access, f Flags) *Handle {

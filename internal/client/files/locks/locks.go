@@ -32,6 +32,8 @@ type File interface {
 	Identify() (*wire.Caller, *wire.Ref, *wire.Grant)
 	// State returns the file as this opening sees it.
 	State() State
+	// IsCurrent reports whether that state is surely the newest that has been saved. It asks no server if the cache can tell.
+	IsCurrent(context.Context) bool
 	// SharedTable returns the Table of the openings that share one view of the file, which this opening may not.
 	SharedTable() *Table
 	// Retain keeps the file's state until release is called. It returns nil if that state has gone.
@@ -98,6 +100,8 @@ type Request struct {
 	*wire.Lock
 	// Wait says to go on asking while another has a lock that conflicts.
 	Wait bool
+	// Queues takes a place among the waiters, as Wait does, but gives up after a moment. Another request with Wait may then resume that place.
+	Queues bool
 	// OfOpenFile reports whether an fcntl lock belongs to the open file, and not to the
 	// process. It may be nil, and is asked only when that matters.
 	OfOpenFile func() bool
@@ -108,10 +112,21 @@ type Request struct {
 func (h *Holder) Lock(ctx context.Context, r Request) error {
 	if r.Kind == wire.Lock_UNLOCK {
 		h.dropStandIns(r.Lock)
+		if h.leaveSpare(ctx, r.Lock) {
+			return h.file.Failure()
+		}
+		if !coversEverything(r.Lock) {
+			if err := h.table.giveBack(ctx, ownerOf(r.Lock)); err != nil {
+				return err
+			}
+		}
 		held := h.current().toUnlock(r.Lock)
 		return cmp.Or(h.unlock(ctx, held, r.Lock), h.unpublished(held))
 	}
-	if err := h.dropNamesake(ctx, r); err != nil {
+	if h.takeSpare(ctx, r.Lock) {
+		return nil
+	}
+	if err := cmp.Or(h.table.giveBack(ctx, ownerOf(r.Lock)), h.dropNamesake(ctx, r)); err != nil {
 		return err
 	}
 	held := h.current().heldBy(ownerOf(r.Lock))
@@ -147,7 +162,8 @@ func (h *Holder) unpublished(held *heldLock) error {
 func (h *Holder) takeLock(ctx context.Context, r Request, held *heldLock) error {
 	l := r.Lock
 	for pause := firstLockPoll; ; pause = min(2*pause, lastLockPoll) {
-		err := h.tryLock(ctx, l)
+		asked, upgrades := time.Now(), l.Flock && held != nil
+		err := h.tryLock(ctx, l, (r.Wait || r.Queues) && !upgrades)
 		if errors.Is(err, wire.Held) {
 			continue // the holder has made way
 		}
@@ -159,7 +175,7 @@ func (h *Holder) takeLock(ctx context.Context, r Request, held *heldLock) error 
 		if !early && !errors.Is(err, wire.Locked) {
 			return err
 		}
-		if l.Flock && held != nil {
+		if upgrades {
 			// As in Linux, a refused upgrade gives up the shared lock. Else two holders that
 			// both wait for one, or keep asking, would never get it.
 			held = nil
@@ -170,7 +186,7 @@ func (h *Holder) takeLock(ctx context.Context, r Request, held *heldLock) error 
 		if !early && !r.Wait {
 			return err
 		}
-		if !wait.Sleep(ctx, pause/2+rand.N(pause)) {
+		if !wait.Sleep(ctx, pause/2+rand.N(pause)-time.Since(asked)) || ctx.Err() != nil { // a primary with a queue has kept the request for longer
 			return work.Interrupted(ctx)
 		}
 	}
@@ -199,7 +215,7 @@ func (h *Holder) dropNamesake(ctx context.Context, r Request) error {
 	return nil
 }
 
-func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
+func (h *Holder) tryLock(ctx context.Context, l *wire.Lock, queues bool) error {
 	if err := h.file.CommitCreation(ctx); err != nil {
 		return err
 	}
@@ -231,8 +247,17 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 		if err := h.dropNamesake(ctx, Request{Lock: l}); err != nil {
 			return err
 		}
-		return h.tryLock(ctx, l)
+		return h.tryLock(ctx, l, queues)
 	}
+	if before.hasSpares() { // which another of the owner's threads has just left
+		t.mu.Unlock()
+		t.ordering.Unlock()
+		if err := t.giveBack(ctx, owner); err != nil {
+			return err
+		}
+		return h.tryLock(ctx, l, queues)
+	}
+	held.reuse = reuseAfter(before, l)
 	if before != nil {
 		held.exclusive, held.state, held.loss = held.exclusive || before.exclusive, before.state, before.loss
 		held.guards, held.barred = before.guards, before.barred
@@ -251,11 +276,14 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	t.byOwner[owner] = &held
 	t.mu.Unlock()
 	granted := h.file.Asking()
-	call := h.router.Start(patient, h.lockRequest(epoch, l))
+	req := h.lockRequest(epoch, l)
+	req.GetSetLock().Queues = queues
+	call := h.router.Start(patient, req)
 	t.ordering.Unlock()
 
 	reply, err := call.Wait(patient)
 	t.mu.Lock()
+	held.answered(l, err)
 	if now := t.byOwner[owner]; err == nil && now != nil {
 		now.state = max(now.state, lockGranted)
 	} else if now == &held && before == nil && !errors.Is(err, wire.Unknown) && held.state == lockRequested {

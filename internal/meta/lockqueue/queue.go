@@ -1,0 +1,207 @@
+// Package lockqueue keeps the turns of those who wait for flock and fcntl locks. It is the primary's memory, does no I/O, and reads no clock.
+//
+// The journal alone says who has a lock. A queue only makes requests wait, so one that is lost in a failover costs the waiters their order.
+//
+// Invariants:
+//   - A request is kept for at most KeptFor, and is then refused. Its place stays for placeLasts, in which its client asks again.
+//   - A request waits behind an earlier one that conflicts with it, unless its owner has a lock on the file, or the earlier one is stuck.
+//     So the queue makes no deadlock: if the holder is waiting for a later request, that is let through after stuckAfter.
+//   - An owner's unlock never overtakes a request of theirs that is then granted.
+//
+// See journal/542-locks-are-queued.md.
+package lockqueue
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
+)
+
+const (
+	// KeptFor is short, since a caller who is interrupted waits for the answer.
+	KeptFor    = 200 * time.Millisecond
+	placeLasts = 500 * time.Millisecond
+	stuckAfter = time.Second
+	sweepEvery = 10 * time.Millisecond
+	// Beyond these, a waiter has no place, and only asks again.
+	maxPerFile, maxPlaces = 4096, 1 << 16
+)
+
+// A Verdict is what becomes of a request.
+type Verdict int
+
+// The verdicts. A request that is kept comes back from Next, to be asked about again.
+const (
+	Grant Verdict = iota
+	Refuse
+	Keep
+)
+
+// A Ticket is one request's state. The zero Ticket is a new request's, and belongs to the Queue from then on.
+type Ticket struct {
+	begun, overtaken bool
+	until            time.Duration
+}
+
+type place[R any] struct {
+	wants locks.Claim
+
+	request R
+	ticket  *Ticket // nil unless that request is kept
+	leftAt  time.Duration
+
+	blocker locks.Claim // the lock that was last in its way, if any
+	since   time.Duration
+}
+
+func (p *place[R]) isStuck(now time.Duration) bool {
+	return p.blocker != locks.Claim{} && now-p.since >= stuckAfter
+}
+
+// A Queue has the waiters of all files. The zero value is empty. It is not safe for concurrent use.
+type Queue[R any] struct {
+	byFile  map[uint64][]*place[R]
+	places  int
+	ready   []woken[R]
+	sweepAt time.Duration
+}
+
+type woken[R any] struct {
+	request R
+	ticket  *Ticket
+	ino     uint64
+	wants   locks.Claim
+}
+
+// Ask judges a request that is otherwise in order.
+func (q *Queue[R]) Ask(now time.Duration, request R, t *Ticket, ino uint64, s locks.Standing) Verdict {
+	if !t.begun {
+		t.begun, t.until = true, now+KeptFor
+	}
+	if t.overtaken {
+		return Refuse
+	}
+	line := q.byFile[ino]
+	at := slices.IndexFunc(line, func(p *place[R]) bool { return p.wants == s.Wants && p.ticket == nil })
+	if at < 0 {
+		at = len(line)
+	}
+	if !s.IsBlocked() && (s.HasSome || !isBehind(now, s.Wants, line[:at])) {
+		if at < len(line) {
+			q.store(ino, slices.Delete(line, at, at+1))
+			q.places--
+		}
+		return Grant
+	}
+	if at == len(line) {
+		if at >= maxPerFile || q.places >= maxPlaces {
+			return Refuse
+		}
+		line = append(line, &place[R]{wants: s.Wants})
+		q.store(ino, line)
+		q.places++
+	}
+	p := line[at]
+	if p.leftAt = now; p.blocker != s.Blocker {
+		p.blocker, p.since = s.Blocker, now
+	}
+	if now >= t.until {
+		return Refuse
+	}
+	p.request, p.ticket = request, t
+	return Keep
+}
+
+func isBehind[R any](now time.Duration, wants locks.Claim, earlier []*place[R]) bool {
+	return slices.ContainsFunc(earlier, func(p *place[R]) bool { return p.wants.Conflicts(wants) && !p.isStuck(now) })
+}
+
+func (q *Queue[R]) store(ino uint64, line []*place[R]) {
+	if q.byFile == nil {
+		q.byFile = map[uint64][]*place[R]{}
+	}
+	if q.byFile[ino] = line; len(line) == 0 {
+		delete(q.byFile, ino)
+	}
+}
+
+// Changed follows each lock or unlock of a file.
+func (q *Queue[R]) Changed(now time.Duration, ino uint64, by locks.Claim) {
+	if by.IsUnlock() {
+		for _, p := range q.byFile[ino] {
+			if p.ticket != nil && p.wants.SameOwner(by) {
+				q.wake(now, ino, p)
+			}
+		}
+		for _, w := range q.ready {
+			w.ticket.overtaken = w.ticket.overtaken || w.ino == ino && w.wants.SameOwner(by)
+		}
+	}
+	q.wakeFront(now, ino)
+}
+
+// wakeFront has the requests at the head of a line tried again. Those further back are tried when their time is up.
+func (q *Queue[R]) wakeFront(now time.Duration, ino uint64) {
+	const front = 256
+	line := q.byFile[ino]
+	for i, p := range line[:min(len(line), front)] {
+		if p.ticket != nil && !isBehind(now, p.wants, line[:i]) {
+			q.wake(now, ino, p)
+		}
+	}
+}
+
+func (q *Queue[R]) wake(now time.Duration, ino uint64, p *place[R]) {
+	q.ready = append(q.ready, woken[R]{p.request, p.ticket, ino, p.wants})
+	p.request, p.ticket, p.leftAt = *new(R), nil, now
+}
+
+// Next returns a request whose wait may be over.
+func (q *Queue[R]) Next(now time.Duration) (request R, ok bool) {
+	if len(q.ready) == 0 && q.places > 0 && now >= q.sweepAt {
+		q.sweepAt = now + sweepEvery
+		q.sweep(now)
+	}
+	if len(q.ready) == 0 {
+		return request, false
+	}
+	request, q.ready[0], q.ready = q.ready[0].request, woken[R]{}, q.ready[1:]
+	return request, true
+}
+
+func (q *Queue[R]) sweep(now time.Duration) {
+	for _, ino := range slices.Sorted(maps.Keys(q.byFile)) {
+		before := len(q.byFile[ino])
+		line := slices.DeleteFunc(q.byFile[ino], func(p *place[R]) bool { return p.ticket == nil && now-p.leftAt >= placeLasts })
+		q.store(ino, line)
+		if q.places -= before - len(line); len(line) < before {
+			q.wakeFront(now, ino)
+		}
+		for _, p := range line {
+			if p.ticket != nil && now >= p.ticket.until {
+				q.wake(now, ino, p)
+			}
+		}
+	}
+}
+
+// IsEmpty reports whether nothing will come of Next until the next Ask.
+func (q *Queue[R]) IsEmpty() bool { return q.places+len(q.ready) == 0 }
+
+// Abandon empties the queue, and returns the requests that it kept.
+func (q *Queue[R]) Abandon() (requests []R) {
+	for _, ino := range slices.Sorted(maps.Keys(q.byFile)) {
+		for _, p := range q.byFile[ino] {
+			if p.ticket != nil {
+				q.wake(0, ino, p)
+			}
+		}
+	}
+	for _, w := range q.ready {
+		requests = append(requests, w.request)
+	}
+	*q = Queue[R]{}
+	return requests
+}

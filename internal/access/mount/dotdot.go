@@ -50,6 +50,9 @@ func (c *call) checkClimbsOfPath() error {
 }
 
 func (c *call) pathTexts() (texts []string, known bool) {
+	if c.paths != nil {
+		return c.paths, true
+	}
 	for _, p := range c.systemCall().Paths() {
 		text, ok := c.thread().PathAt(p.Address)
 		if !ok {
@@ -57,6 +60,7 @@ func (c *call) pathTexts() (texts []string, known bool) {
 		}
 		texts = append(texts, text)
 	}
+	c.paths = texts
 	return texts, texts != nil
 }
 

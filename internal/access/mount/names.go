@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +14,15 @@ import (
 
 // lookup is one step of a path. The server checks the right to search.
 func (l *live) lookup(c *call, name string) (stat, error) {
+	again := l.fs.secondWalks.of(c.from.Pid)
+	if again != nil && !again.isFor(c) {
+		l.fs.secondWalks.end(l.fs, c.from.Pid, again)
+		again = nil
+	}
+	if s, repeated, err := again.repeat(c, name); repeated {
+		return s, err
+	}
+	l.fs.secondWalks.awaitWay(c)
 	l.fs.names.awaitSlowSave(c)
 	if !l.fs.kernelJudges || c.systemCall().HasNoPath() { // or else the stat of the directory has just checked
 		if err := c.checkClimbsOfPath(); err != nil {
@@ -20,7 +30,13 @@ func (l *live) lookup(c *call, name string) (stat, error) {
 		}
 	}
 	c.notePassed()
-	s, err := l.find(c, c.node(), name)
+	w := l.fs.lastNames.walkOf(c)
+	s, err := l.find(c, c.node(), name, w)
+	if found := l.fs.node(s.node); again != nil {
+		l.fs.secondWalks.step(c, again, name, found)
+	} else if w != nil {
+		w.step(c, name, found, s.terms.Name > 0)
+	}
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
 		c.lookedUp = ""
 		return l.past.enter(c, c.node())
@@ -28,13 +44,13 @@ func (l *live) lookup(c *call, name string) (stat, error) {
 	return s, err
 }
 
-func (l *live) find(c *call, dir *node, name string) (stat, error) {
+func (l *live) find(c *call, dir *node, name string, w *walk) (stat, error) {
 	fs := l.fs
 	defer fs.untold.beginLookup(c, name)()
 	toLink := fs.paths.linkBehind(c, dir, name)
 	sought := fs.names.retries.Seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try
 	seen := nodes.Seek(&dir.Node, name)
-	attr, stale, err := c.lookup(dir, name)
+	attr, stale, err := c.lookupOnWalk(dir, name, w)
 	if err := fs.paths.revalidateToLook(c, dir); err != nil {
 		return stat{}, err
 	}
@@ -99,6 +115,15 @@ func (l *live) forget(id, lookups uint64) {
 	}
 }
 
+func (c *call) lookupOnWalk(dir *node, name string, w *walk) (found *wire.Attr, stale bool, err error) {
+	early := w.takeEarly(c, dir, name)
+	if early == nil {
+		return c.lookup(dir, name)
+	}
+	c.fs.untold.noteAnswer(c, answer{failed: early.err != nil})
+	return early.attr, false, early.err
+}
+
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
 	last := c.fs.names.isLastTryToChange(c)
@@ -116,6 +141,7 @@ func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err
 
 // named counts the kernel's reference to an inode that has just been given a name.
 func (l liveChanges) named(c *call, name string, a *wire.Attr) *node {
+	l.fs.lastNames.changed(c.node(), name)
 	return whole(l.fs.nodes.Found(&c.node().Node, name, a, false, 0))
 }
 
@@ -159,6 +185,11 @@ func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 }
 
 func (l liveChanges) remove(c *call, name string, isDir bool) error {
+	name = strings.Clone(name) // the kernel's buffer is reused, and the change may outlive this request
+	return l.fs.secondWalks.change(c, func(c *call) error { return l.sendRemove(c, name, isDir) }, place{c.node(), name})
+}
+
+func (l liveChanges) sendRemove(c *call, name string, isDir bool) error {
 	dir := c.node()
 	if err := c.fs.paths.revalidateToChange(c, dir); err != nil {
 		return err
@@ -170,7 +201,6 @@ func (l liveChanges) remove(c *call, name string, isDir bool) error {
 		return inDir(err)
 	}
 	defer l.countLinks(c, dir, name)()
-	defer dir.Removals.Add(1)
 	var doomed *node
 	if isDir {
 		doomed = l.fs.names.doomedAt(c, dir, name)
@@ -186,18 +216,22 @@ func (l liveChanges) rename(c *call, from string, toID uint64, to string, flags 
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return errno(unix.EINVAL)
 	}
-	fromDir, toDir := c.node(), l.fs.node(toID)
+	source, target := place{c.node(), strings.Clone(from)}, place{l.fs.node(toID), strings.Clone(to)}
+	send := func(c *call) error { return l.sendRename(c, source.name, target.dir, target.name, flags) }
+	return l.fs.secondWalks.change(c, send, source, target)
+}
+
+func (l liveChanges) sendRename(c *call, from string, toDir *node, to string, flags uint32) error {
+	fromDir := c.node()
 	exchange, noReplace := flags&unix.RENAME_EXCHANGE != 0, flags&unix.RENAME_NOREPLACE != 0
 	var doomed *node
-	if !exchange {
+	if !exchange && !c.unlocked {
 		doomed = l.fs.names.doomedAt(c, toDir, to)
 	}
 	for _, dir := range [...]*node{fromDir, toDir} {
 		dir.renames.Add(1)
 		defer dir.renames.Add(-1)
 	}
-	defer fromDir.Removals.Add(1)
-	defer toDir.Removals.Add(1)
 	if err := c.fs.paths.revalidateBothPaths(c, fromDir, toDir); err != nil {
 		return err
 	}

@@ -120,6 +120,20 @@ func (c Call) FollowsTwoPaths() bool {
 	return c.Number == unix.SYS_RENAMEAT || c.Number == unix.SYS_RENAMEAT2 || c.Number == unix.SYS_LINKAT
 }
 
+// LockedPaths returns how many of the call's last Paths end in a name that the kernel looks up under its directory's lock.
+func (c Call) LockedPaths() int {
+	switch c.Number {
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return 2
+	case unix.SYS_UNLINKAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT:
+		return 1
+	}
+	if flags, _ := c.OpenFlags(); flags&unix.O_CREAT != 0 {
+		return 1
+	}
+	return 0
+}
+
 // MayRename reports whether the call may be a rename or an exchange.
 func (c Call) MayRename() bool {
 	return c == Unknown || c.Number == unix.SYS_RENAMEAT || c.Number == unix.SYS_RENAMEAT2

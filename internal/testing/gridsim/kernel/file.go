@@ -30,7 +30,9 @@ type File struct {
 
 // Open is open(2).
 func (t *Thread) Open(name string, flags int, mode uint32) (f *File, err error) {
-	err = t.callByPath(unix.SYS_OPENAT, [6]uint64{2: uint64(flags)}, func() (err error) {
+	args := t.withPaths(name)
+	args[2] = uint64(flags)
+	err = t.callByPath(unix.SYS_OPENAT, args, func() (err error) {
 		for at, links := name, 0; links < maxLinks; links++ {
 			var n *inode
 			if f, n, err = t.findOrCreate(at, uint32(flags), mode); f != nil || err != nil {

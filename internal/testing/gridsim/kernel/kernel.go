@@ -141,6 +141,7 @@ type Thread struct {
 	role        caller.Role
 	number      int
 	args        [6]uint64
+	paths       []string
 	pending     uint64 // signals
 	interrupted chan struct{}
 	pinned      []*inode // until the call ends

@@ -218,7 +218,7 @@ func (t *Thread) create(path string, r func(fuse.RawFileSystem, <-chan struct{},
 
 // Mkdir is mkdir(2).
 func (t *Thread) Mkdir(path string, mode uint32) error {
-	return t.callByPath(unix.SYS_MKDIRAT, [6]uint64{}, func() error {
+	return t.callByPath(unix.SYS_MKDIRAT, t.withPaths(path), func() error {
 		return t.create(path, func(fs fuse.RawFileSystem, c <-chan struct{}, in fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 			return fs.Mkdir(c, &fuse.MkdirIn{InHeader: in, Mode: mode, Umask: t.Umask}, name, out)
 		})
@@ -284,7 +284,7 @@ func (t *Thread) Unlink(path string) error { return t.remove(path, false) }
 func (t *Thread) Rmdir(path string) error { return t.remove(path, true) }
 
 func (t *Thread) remove(path string, isDir bool) error {
-	return t.callByPath(unix.SYS_UNLINKAT, [6]uint64{}, func() error {
+	return t.callByPath(unix.SYS_UNLINKAT, t.withPaths(path), func() error {
 		dir, name, err := t.parent(path)
 		if err != nil {
 			return err
@@ -315,7 +315,7 @@ func (t *Thread) remove(path string, isDir bool) error {
 
 // Rename is renameat2(2).
 func (t *Thread) Rename(from, to string, flags uint32) error {
-	return t.callByPath(unix.SYS_RENAMEAT2, [6]uint64{}, func() error {
+	return t.callByPath(unix.SYS_RENAMEAT2, t.withPaths(from, to), func() error {
 		fromDir, fromName, err := t.parent(from)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
 )
 
-// This file is what a mount learns from /proc, and does through its children. Threads have no memory and no table of descriptors.
+// This file is what a mount learns from /proc, and does through its children. A thread's memory has only its call's paths, and it has no table of descriptors.
 
 // Read implements caller.Threads.
 func (k *Kernel) Read(tid uint32, name string) []byte {
@@ -22,7 +23,7 @@ func (k *Kernel) Read(tid uint32, name string) []byte {
 	if t == nil || name != "status" {
 		return nil
 	}
-	return fmt.Appendf(nil, "Name:\tprogram\nGroups:\t%s\nSigPnd:\t%016x\n", strings.Trim(fmt.Sprint(t.Groups), "[]"), t.pending)
+	return fmt.Appendf(nil, "Name:\tprogram\nState:\tS (sleeping)\nGroups:\t%s\nSigPnd:\t%016x\n", strings.Trim(fmt.Sprint(t.Groups), "[]"), t.pending)
 }
 
 // Syscall implements caller.Threads.
@@ -44,8 +45,30 @@ func (k *Kernel) Job(uint32) uint32 { return 0 }
 // MemberOf implements caller.Threads.
 func (k *Kernel) MemberOf(uint32) uint32 { return 0 }
 
-// Memory implements caller.Threads.
-func (k *Kernel) Memory(uint32, []byte, ...ranges.Range) bool { return false }
+// Memory implements caller.Threads. One thread in four cannot be read.
+func (k *Kernel) Memory(tid uint32, into []byte, from ...ranges.Range) bool {
+	t := k.threads[tid]
+	if t == nil || tid%4 == 0 || len(from) != 1 {
+		return false
+	}
+	i, offset := int(from[0].From/pathRoom)-1, from[0].From%pathRoom
+	if i < 0 || i >= len(t.paths) || offset > uint64(len(t.paths[i])) {
+		return false
+	}
+	clear(into[copy(into, t.paths[i][offset:]):])
+	return true
+}
+
+const pathRoom = 1 << 16
+
+// withPaths puts a call's paths in the thread's memory, and returns the arguments that name them.
+func (t *Thread) withPaths(paths ...string) (args [6]uint64) {
+	t.paths = paths
+	for i := range paths {
+		args[2*i], args[2*i+1] = math.MaxUint32+1+unix.AT_FDCWD, uint64(i+1)*pathRoom
+	}
+	return args
+}
 
 // Mappings implements caller.Threads.
 func (k *Kernel) Mappings(uint32, uint64) []caller.Mapping { return nil }

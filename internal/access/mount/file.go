@@ -93,6 +93,7 @@ func (f *openFile) place(c *call, w kernelcache.Write, t transfer, data []byte) 
 		}
 		return written, err
 	}
+	f.node.noteWriter(c.from.Pid)
 	return written, f.WriteAt(c, data, int64(t.Offset))
 }
 

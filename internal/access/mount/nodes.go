@@ -22,6 +22,7 @@ type node struct {
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
 	writtenBy atomic.Uint32 // the thread that last wrote to it
+	writers   atomic.Pointer[recentWriters]
 
 	kernel kernelcache.Node
 }

@@ -79,12 +79,12 @@ func (v *sharedFile) setLease(l *lease) {
 	l.vnode.Store(v)
 }
 
-// confirm takes in what a change has shown of the lease. A live lease only grows, but replies may pass one another.
+// confirm takes in what a change has shown of the lease.
 func (l *lease) confirm(term metaclient.Term, leased *wire.LeasedRanges) {
 	if leased == nil {
 		l.state = leaseEnded
 	} else {
-		l.term, l.ranges, l.appends = term, l.ranges.Union(ranges.FromBounds(leased.Bounds)), l.appends || leased.Appends
+		l.term, l.ranges, l.appends = term, ranges.FromBounds(leased.Bounds), leased.Appends
 	}
 }
 
@@ -97,27 +97,17 @@ func (l *lease) allows(n need) bool {
 
 var errNotLeased = errors.New("the vnode has no lease for the edit")
 
-// edit takes a lease first, if need be. Writers who need only more of a lease do not wait for each other's answers.
+// edit takes a lease first, if need be.
 func (v *sharedFile) edit(ctx context.Context, h *writer, e edit) error {
 	err := h.edit(ctx, e)
-	for err == errNotLeased {
-		if l := v.growingLease(e.need); l != nil {
-			err = v.extendAndEdit(ctx, h, l, false, e)
-		} else {
-			err = v.editInTurn(ctx, h, e)
-		}
+	if err != errNotLeased {
+		return err
 	}
-	return err
-}
-
-// editInTurn returns errNotLeased if the vnode has by then a lease that can grow.
-func (v *sharedFile) editInTurn(ctx context.Context, h *writer, e edit) error {
 	if err := v.beginLeasing(ctx); err != nil {
 		return err
 	}
 	defer v.endLeasing()
-	err := h.edit(ctx, e)
-	for err == errNotLeased && v.growingLease(e.need) == nil {
+	for err = h.edit(ctx, e); err == errNotLeased; {
 		if e.need == everything {
 			err = v.beginLeaseWithSave(ctx, h, e)
 		} else {
@@ -127,17 +117,7 @@ func (v *sharedFile) editInTurn(ctx context.Context, h *writer, e edit) error {
 	return err
 }
 
-// growingLease returns the vnode's lease if that has begun, and may be asked to cover a write.
-func (v *sharedFile) growingLease(n need) *lease {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if l := v.lease; l != nil && l.state == leaseActive && work.IsClosed(l.begun) && !l.Recalled() && v.deferred == nil && n != everything && !n.appends {
-		return l
-	}
-	return nil
-}
-
-// beginLeasing waits for the vnode's turn to end a lease or begin one, and for the answer to the last such request.
+// beginLeasing waits for the vnode's turn to ask the primary, and for the answer to the last question.
 func (v *sharedFile) beginLeasing(ctx context.Context) error {
 	if err := v.commitCreation(ctx); err != nil {
 		return err
@@ -195,10 +175,6 @@ func (v *sharedFile) leaseAndEdit(ctx context.Context, h *writer, e edit) error 
 	if first {
 		defer close(l.begun)
 	}
-	return v.extendAndEdit(ctx, h, l, first, e)
-}
-
-func (v *sharedFile) extendAndEdit(ctx context.Context, h *writer, l *lease, first bool, e edit) error {
 	if err := v.extendLease(ctx, h, l, first, e.need); err != nil {
 		return err
 	}
@@ -206,15 +182,22 @@ func (v *sharedFile) extendAndEdit(ctx context.Context, h *writer, l *lease, fir
 	return h.edit(ctx, e)
 }
 
-// extendLease asks for what is needed, and for what the handle is likely to write next.
+// A Foreseer is the context of a write, and knows of others to the same file that are queued behind that one.
+type Foreseer interface{ NextWrites() ranges.Set }
+
+// extendLease asks for what is needed, and for what the handle and the mount's other writers are likely to write next.
 func (v *sharedFile) extendLease(ctx context.Context, h *writer, l *lease, first bool, n need) error {
 	router := v.engine.router
 	ask := &wire.RangeLease{Id: l.ID(), First: first}
+	var others ranges.Set
+	if f, is := ctx.(Foreseer); is && !n.appends {
+		others = f.NextWrites()
+	}
 	v.mu.Lock()
 	if n.appends { // appenders are in nobody's way unless they have more than they need
 		ask.Whole = v.statted && v.seemsAlone()
 	} else {
-		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(n.Range).ahead(len(v.writers)).Bounds()
+		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(n.Range).ahead(len(v.writers)).Union(others).Bounds()
 	}
 	v.mu.Unlock()
 	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: n.From, Length: n.To - n.From, Append: n.appends}
@@ -226,9 +209,7 @@ func (v *sharedFile) extendLease(ctx context.Context, h *writer, l *lease, first
 	defer v.mu.Unlock()
 	if err == nil || first {
 		l.confirm(term, reply.GetLeased())
-		if found := reply.GetAttr(); found.GetGeneration() >= l.found.GetGeneration() {
-			l.found = found
-		}
+		l.found = reply.GetAttr()
 		if !l.covers(n) {
 			l.state = leaseEnded
 		}

@@ -164,12 +164,11 @@ const (
 // Call returns the system call that the thread is in. A request can get here before its sender has gone
 // to sleep, and until then /proc says only that the sender is running.
 func (t Thread) Call(beforeWaiting func()) Call {
-	var text [256]byte
 	for try, began := 0, time.Now(); t.ID != 0; try++ {
-		line := t.Of.Syscall(t.ID, text[:])
+		in, asleep := t.CallIfAsleep()
 		switch waited := time.Since(began); {
-		case !bytes.HasPrefix(line, []byte("running")):
-			return parseCall(line, t.is32Bit)
+		case asleep:
+			return in
 		case waited > sleepWithin:
 			return Unknown
 		case try < quickTries:
@@ -180,6 +179,16 @@ func (t Thread) Call(beforeWaiting func()) Call {
 		}
 	}
 	return Unknown
+}
+
+// CallIfAsleep is Call for a thread that need not be in one. It does not wait.
+func (t Thread) CallIfAsleep() (_ Call, asleep bool) {
+	var text [256]byte
+	line := t.Of.Syscall(t.ID, text[:])
+	if bytes.HasPrefix(line, []byte("running")) {
+		return Unknown, false
+	}
+	return parseCall(line, t.is32Bit), true
 }
 
 // is32Bit goes by the program's auxiliary vector, which is pairs of words: a small type, and a value.
@@ -254,11 +263,32 @@ func (t Thread) ReadBuffers(c Call) []ranges.Range {
 
 // ReadsFrom returns the offset at which the thread's read began, if that read is of the file with the given st_ino.
 func (t Thread) ReadsFrom(c Call, ino uint64) (offset uint64, ok bool) {
+	return t.offsetIn(c, ino, c.Number != unix.SYS_READ && c.Number != unix.SYS_READV)
+}
+
+// WritesTo returns the bytes that the thread's call is writing, if that is a write to the file with the given st_ino.
+func (t Thread) WritesTo(c Call, ino uint64) (_ ranges.Range, ok bool) {
+	var length uint64
+	switch c.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		length = c.Args[2]
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		for _, part := range t.Vector(c) {
+			length += part.To - part.From
+		}
+	default:
+		return ranges.Range{}, false
+	}
+	offset, ok := t.offsetIn(c, ino, c.Number != unix.SYS_WRITE && c.Number != unix.SYS_WRITEV)
+	return ranges.Of(offset, length), ok
+}
+
+func (t Thread) offsetIn(c Call, ino uint64, hasOffset bool) (offset uint64, ok bool) {
 	info := append([]byte("\n"), t.Of.Read(t.ID, fmt.Sprint("fdinfo/", uint32(c.Args[0])))...)
 	if field(info, "ino") != strconv.FormatUint(ino, 10) {
 		return 0, false
 	}
-	if c.Number != unix.SYS_READ && c.Number != unix.SYS_READV && int64(c.Args[3]) >= 0 {
+	if hasOffset && int64(c.Args[3]) >= 0 {
 		return c.Args[3], true
 	}
 	offset, err := strconv.ParseUint(field(info, "pos"), 10, 64) // which moves only when the call returns

@@ -260,6 +260,15 @@ func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply,
 	return r.reader.query(ctx, read, false, false)
 }
 
+// Guess is Do for a read whose answer can only spare later ones. It costs no client a hold or a delegation, and may be stale instead.
+func (r *Router) Guess(ctx context.Context, read *wire.Request, cached bool) (*wire.Reply, error) {
+	reply, err := r.reader.follow(ctx, leases.Route{Request: read}, false, cached && r.reader.cache != nil)
+	if errors.Is(err, wire.Held) {
+		return r.reader.ask(ctx, &wire.Request{Caller: read.Caller, Op: read.Op, IgnoreHolds: true}, false)
+	}
+	return reply, err
+}
+
 // Ask sends a request to the named server, whatever its role.
 func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
 	return r.dispatcher.askServer(ctx, server, req)

@@ -162,7 +162,7 @@ func (p *Reader) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFi
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
 	}
 	if tryFirst {
-		reply, err := p.router.Do(p.workers.Context(), request(nil, 0))
+		reply, err := p.router.Guess(p.workers.Context(), request(nil, 0), true)
 		if err != nil {
 			return nil
 		}
@@ -170,7 +170,7 @@ func (p *Reader) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFi
 			return first
 		}
 	}
-	reply, err := p.router.Start(p.workers.Context(), request(name, laterPage)).Wait(p.workers.Context())
+	reply, err := p.router.Guess(p.workers.Context(), request(name, laterPage), false)
 	if err != nil {
 		return nil
 	}

@@ -89,7 +89,7 @@ func (a *attempt) need(dir *wire.Ref) step {
 	if d := a.user.delegation; d != nil && d.joining[dir.GetIno()] {
 		return d.afterChange(a.try)
 	}
-	wanted := a.req.Effects().Parts[0].Does(wire.WritesEntries) && a.asks < maxAsks && a.isChosen(a.req.Caller, dir.GetIno())
+	wanted := a.req.Effects().Parts[0].Does(wire.WritesEntries) && a.asks < maxAsks && a.wantsDelegation(a.req.Caller, dir.GetIno())
 	h := a.holds[dir.GetIno()]
 	if !wanted || !a.user.mayAsk(a.now(), a.session, dir.GetIno()) || h != nil && a.userOf(h.caller) != a.user {
 		return a.forServer()

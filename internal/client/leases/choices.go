@@ -38,13 +38,22 @@ func (t *trees) isChosen(caller *wire.Caller, dir uint64) bool {
 	return d != nil && d.shadow != nil && (d.shadow.Has(dir) || d.shadow.Subdirectory(dir))
 }
 
-// beginCreate and considerHold keep holds out of chosen directories, since no held directory is delegated.
+// wantsDelegation reports whether a directory is to be kept free of holds, since no held directory is delegated. One that has been
+// refused may be wanted only by readers of its finished files. They leave a hold alone, so it is held for as long as it is being filled.
+func (t *trees) wantsDelegation(caller *wire.Caller, dir uint64) bool {
+	if !t.isChosen(caller, dir) {
+		return false
+	}
+	refused, was := t.userOf(caller).refused[dir]
+	return !was || t.holds[dir] == nil && t.now().Sub(refused) > refusedFor
+}
+
 func (m machine) beginCreate(caller *wire.Caller, create *wire.Create, creation Work, plain bool) *wire.Attr {
-	return m.names.beginCreate(caller, create, creation, plain && !m.trees.isChosen(caller, create.Dir.GetIno()))
+	return m.names.beginCreate(caller, create, creation, plain && !m.trees.wantsDelegation(caller, create.Dir.GetIno()))
 }
 
 func (m machine) considerHold(session Session, caller *wire.Caller, create *wire.Create, pending iter.Seq[*wire.Request]) (h *hold, asks bool) {
-	if m.trees.isChosen(caller, create.Dir.GetIno()) {
+	if m.trees.wantsDelegation(caller, create.Dir.GetIno()) {
 		return nil, false
 	}
 	return m.names.consider(session, caller, create, pending)

@@ -350,7 +350,7 @@ func (k *Keeper) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.R
 // Changing is told of each change as it is queued. If it returns a Flight, Changed must follow.
 // Remote says that no server is near.
 func (k *Keeper) Changing(req *wire.Request, remote bool) *Flight {
-	if k.Scope != NewNames {
+	if k.Scope == Nothing {
 		return nil
 	}
 	k.mu.Lock()
@@ -441,7 +441,7 @@ func (k *Keeper) EndCreate(ino uint64, err error) {
 func (k *Keeper) Create(ctx context.Context, session Session, caller *wire.Caller, create *wire.Create) (*wire.Reply, error) {
 	var h *hold
 	var asks bool
-	if k.Scope == NewNames {
+	if k.Scope != Nothing {
 		k.WhileQueued(func(pending iter.Seq[*wire.Request]) {
 			k.mu.Lock()
 			defer k.unlock()

@@ -35,6 +35,7 @@ type change struct {
 	settlesAt   time.Duration
 	contested   bool
 	sharedUntil time.Duration
+	wantedUntil time.Duration // of a HoldSubject: the directory gets no delegation before then
 }
 
 func newHistory(now time.Duration, first uint64) history {
@@ -60,6 +61,16 @@ func (h *history) note(now time.Duration, s wire.Subject, record, by uint64, rec
 		c.settlesAt = now + contestedTime
 	}
 	h.recent[s], h.recentUpTo = c, max(h.recentUpTo, record)
+}
+
+// noteWanted is note for the HoldSubject of a directory whose delegation is recalled. That does not show it to be shared:
+// whoever only reads its finished files recalls a delegation, but not a hold.
+func (h *history) noteWanted(now time.Duration, s wire.Subject, record, by uint64, recalled bool) {
+	before, _ := h.last(s)
+	h.note(now, s, record, by, recalled)
+	c := h.recent[s]
+	c.sharedUntil, c.wantedUntil = before.sharedUntil, now+sharedTime
+	h.recent[s] = c
 }
 
 // quietSince reports whether a subject is known to be as it was at a record, and has settled.

@@ -73,7 +73,11 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 			r.lapsed = r.lapsed || c.Ends.Lapsed && s == c.Ends.Subject
 		}
 		recalling := len(t.recalls[s]) > 0
-		t.history.note(now, s, c.Record, c.By, recalling)
+		if c.Ends.Delegation && s == wire.HoldSubject(c.Ends.Dir) {
+			t.history.noteWanted(now, s, c.Record, c.By, recalling)
+		} else {
+			t.history.note(now, s, c.Record, c.By, recalling)
+		}
 		if recalling || t.queued[s] > 0 && !c.Resumed {
 			admitted = false
 		}
@@ -227,6 +231,9 @@ func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) boo
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if hold, _ := t.history.last(wire.HoldSubject(dir)); now < hold.wantedUntil {
+		return false
+	}
 	// The holder cannot let go while it asks, so it must not queue behind a change that may be waiting for it.
 	if t.queued[wire.InodeSubject(dir)]+t.queued[wire.EntriesSubject(dir)] > 0 && t.queued[wire.ProjectsSubject] > 0 {
 		return false

@@ -112,6 +112,9 @@ func (w *watchRun) change(s *testSession) *wire.Request {
 		mode := oneOf(r, []uint32{0o700, 0o710, 0o750, 0o755, 0o770, 0o777, 0o600})
 		req.Op = &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: inode, Change: &wire.AttrChange{Mode: &mode}}}
 	}
+	if req.GetLink() != nil || req.GetSetAttr() != nil { // the file need not be there
+		req.Watching = &wire.Watching{Parent: oneOf(r, lastFew(w.dirs, 3))}
+	}
 	return req
 }
 

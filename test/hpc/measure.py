@@ -147,7 +147,7 @@ def crowd(dirs: list[Path]) -> None:
     for way in "plainly", "with a rename":
         (dirs[0] / way).mkdir()
 
-        def work(r: int, way: str = way, end: float = now() + 3) -> int:  # noqa: B008
+        def work(r: int, way: str = way, end: float = now() + 3) -> int:
             top = dirs[r % MACHINES] / way
             for i in itertools.count():
                 if now() > end:
@@ -251,7 +251,7 @@ def behind(dirs: list[Path]) -> None:
     """Another mount reads each file once it is closed."""
     for way in "strict", "behind":
         (dirs[0] / way).mkdir()
-        sh("test behind != {0} || $TWINFS write-behind on {0} > /dev/null".format(way), dirs[0])
+        sh(f"test {way} = strict || $TWINFS write-behind on {way} > /dev/null", dirs[0])
         time.sleep(2)
         waits: list[float] = []
         with timed(f"saves, {way}", lambda _, waits=waits: f"median {statistics.median(waits) * 1000:.1f} ms"), ThreadPoolExecutor(16) as pool:

@@ -29,7 +29,9 @@ type story struct {
 	granted []uint64
 }
 
-func newStory(t *testing.T) *story { return &story{t: t, keys: kv.NewDraft(new(kv.Memory)), left: map[uint64]bool{}} }
+func newStory(t *testing.T) *story {
+	return &story{t: t, keys: kv.NewDraft(new(kv.Memory)), left: map[uint64]bool{}}
+}
 
 func (s *story) run(r *request) {
 	l := &wire.Lock{Kind: r.kind, Flock: true}

@@ -106,8 +106,8 @@ func (s *server) keepPuts(ctx context.Context, puts []*wire.PutBlob) []*wire.Pla
 		results[i] = placed(r, err)
 	}
 	for i, put := range puts { // all at once, so that they share a message
-		if r := results[i].Receipt; r != nil && put.Header.TellPrimary && s.TellPrimary != nil {
-			s.TellPrimary(r)
+		if r := results[i].Receipt; r != nil {
+			s.tellPrimary(put.GetHeader(), r)
 		}
 	}
 	return results

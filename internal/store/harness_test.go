@@ -74,7 +74,9 @@ type node struct {
 	given, shown atomic.Pointer[wire.Milestone] // by the primary, and by the last registration
 	forget       atomic.Bool                    // the next heartbeat is told to register again
 	frozen       atomic.Bool
-	readsHang    atomic.Bool // on its disk
+	readsHang    atomic.Bool  // on its disk
+	readTakes    atomic.Int64 // nanoseconds
+	commitTakes  atomic.Int64 // likewise, for a large copy
 	received     atomic.Int64
 	packSyncs    atomic.Int64
 	syncTakes    atomic.Int64 // nanoseconds, for a pack
@@ -237,6 +239,12 @@ func (n *node) meddle(op errorfs.Op) error {
 	creates, overwrites := op.Kind == errorfs.OpCreate, op.Kind == errorfs.OpFileWriteAt
 	if strings.Contains(op.Path, milestoneFile) && ((creates || overwrites) && n.noRoomForMilestones.Load() || creates && n.noRoomForNewMilestones.Load()) {
 		return syscall.ENOSPC
+	}
+	if op.Kind == errorfs.OpRename && strings.HasPrefix(op.Path, "/data/blobs/") {
+		time.Sleep(time.Duration(n.commitTakes.Load()))
+	}
+	if op.Kind == errorfs.OpFileReadAt {
+		time.Sleep(time.Duration(n.readTakes.Load()))
 	}
 	for op.Kind == errorfs.OpFileReadAt && n.readsHang.Load() {
 		time.Sleep(5 * time.Millisecond)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -88,15 +87,7 @@ func TestUploadsThatMeetAQueueOnEitherHopAreStillAtBothSites(t *testing.T) {
 				r.clog(clogged)
 				for range 8 {
 					data := random(size)
-					u := r.save(data)
-					var sites []uint32
-					for _, receipt := range u.GetReceipts() {
-						r.expectBytes(blobIn(receipt), data)
-						sites = append(sites, r.nodes[receipt.GetCopy().GetStore()].info.GetSite())
-					}
-					if !slices.Equal(sites, []uint32{0, 1}) {
-						t.Fatalf("the copies are at the sites %v", sites)
-					}
+					r.expectAtBothSites(r.save(data), data)
 				}
 			})
 		}

@@ -206,10 +206,20 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	if err != nil {
 		return nil, err
 	}
-	if h.TellPrimary && s.TellPrimary != nil {
-		s.TellPrimary(receipt)
-	}
+	s.tellPrimary(h, receipt)
 	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome(receipt.Digest)}, nil
+}
+
+// tellPrimary passes a receipt on, if a save may be waiting for it there.
+func (s *server) tellPrimary(h *wire.UploadHeader, r *wire.Receipt) {
+	if !h.GetTellPrimary() || s.TellPrimary == nil {
+		return
+	}
+	if h.GetRepeat() != 0 {
+		r = r.CloneVT()
+		r.Repeat = h.GetRepeat()
+	}
+	s.TellPrimary(r)
 }
 
 // keepParts makes a copy of an upload's parts.

@@ -64,3 +64,30 @@ func TestTheStatusNamesASlowStoreUntilItKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCopiesThatLoseToARepeatAreDeleted(t *testing.T) {
+	gridtest.Long(t)
+	const size = 100 << 10
+	g := gridtest.StartCopyGrid(t)
+	save := func() {
+		for range 8 {
+			g.Save(fmt.Sprint(len(g.Files)), noise(size))
+		}
+	}
+	stores := g.AllStores()
+	gridtest.Eventually(t, "copies that no save has", func() error {
+		save()
+		slow := stores[len(g.Files)/16%len(stores)]
+		g.Run("lab", "slow", slow, "--disk-sync=500ms")
+		save()
+		g.Run("lab", "slow", slow)
+		copies, err := g.Census()
+		if err == nil && len(copies) <= 2*len(g.Files) {
+			return fmt.Errorf("%d files have %d copies", len(g.Files), len(copies))
+		}
+		return err
+	})
+	g.WaitForOneCopyAtEachSite()
+	g.ReadAll(gridtest.South)
+	g.WantSound()
+}

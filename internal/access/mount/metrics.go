@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
@@ -71,6 +72,7 @@ func (fs *fileSystem) timeSave(f *openFile, began time.Time) {
 // watched is the mount as its operator sees it.
 type watched struct {
 	router *metaclient.Router
+	engine *files.Engine
 	nodes  *nodes.Table
 	saves  *stages.Log
 }
@@ -103,6 +105,7 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Counter("twinfs_mount_recalls_total", "Callbacks that the primary has recalled.", float64(cached.Recalls))
 	sheet.Gauge("twinfs_mount_metadata_bytes", "The size of the cached answers.", float64(cached.Bytes))
 	sheet.Gauge("twinfs_mount_callbacks", "Subjects that the primary is to recall before they change.", float64(cached.Callbacks))
+	sheet.Counter("twinfs_mount_overtaken_total", "Uploads and reads that were late at one store, and were finished by another.", float64(w.engine.Overtaken()))
 	behind := w.router.Leases().Stats()
 	sheet.Counter("twinfs_mount_written_behind_total", "Changes that were answered before they were committed.", float64(behind.Answered))
 	sheet.Counter("twinfs_mount_lost_changes_total", "Changes that were written behind, and then could not be made.", float64(behind.Lost))

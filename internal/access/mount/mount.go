@@ -177,7 +177,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if o.Mounted != nil {
 		o.Mounted()
 	}
-	defer monitor.Watch(watched{o.Router, fs.nodes, &fs.saves})()
+	defer monitor.Watch(watched{o.Router, fs.engine, fs.nodes, &fs.saves})()
 	select {
 	case <-served:
 	case <-ctx.Done():

@@ -155,6 +155,9 @@ func (e *Engine) Close() error {
 	return e.blobs.Close()
 }
 
+// Overtaken is that of storeclient.Client.
+func (e *Engine) Overtaken() uint64 { return e.blobs.Overtaken() }
+
 // Stores lists the grid's stores afresh. The caller must not change the list.
 func (e *Engine) Stores(ctx context.Context) ([]*wire.StoreInfo, error) {
 	return e.stores.Refresh(ctx, e.router)

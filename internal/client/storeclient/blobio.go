@@ -171,6 +171,17 @@ func New(o Options) *Client {
 	return c
 }
 
+// spawn starts a goroutine that Close waits for, and reports false if it is too late for that.
+func (c *Client) spawn(task func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() == nil {
+		c.tasks.Go(task)
+		return true
+	}
+	return false
+}
+
 // Relays returns the pool that carries the Client's connections, or nil.
 func (c *Client) Relays() *relay.Pool { return c.relays }
 

@@ -198,9 +198,14 @@ type holder struct {
 	cost  int
 }
 
+// What each drawback adds to a holder's cost.
+const stalled, far, slow, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23, 1 << 24
+
+// isSound reports whether nothing but distance speaks against a copy.
+func (h holder) isSound() bool { return h.cost&^far < stalled }
+
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
-	const stalled, far, slow, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23, 1 << 24
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -227,7 +232,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		if int(store.Site) != c.site {
 			h.cost += far
 		}
-		if !r.Repair && slowToRead(store) {
+		if !r.Repair && c.experience.slowToRead(store) {
 			h.cost += slow
 		}
 		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {

@@ -19,15 +19,21 @@ import (
 // stillHereEvery is how often a paused upload tells its store that it is not abandoned.
 const stillHereEvery = 10 * time.Second
 
+// readSmall takes a copy of a small source, once.
+func (u *uploader) readSmall() error {
+	if u.small != nil || !u.isSmall() {
+		return nil
+	}
+	data := make([]byte, u.size)
+	if err := readSource(u.Source, data, 0); err != nil {
+		return err
+	}
+	u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
+	return nil
+}
+
 // put sends the whole of a small source in one request.
 func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
-	if u.small == nil {
-		data := make([]byte, u.size)
-		if err := readSource(u.Source, data, 0); err != nil {
-			return nil, err
-		}
-		u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
-	}
 	replies, err := u.client.timePuts(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: header, Chunk: u.small}})
 	if err != nil {
 		return nil, err
@@ -243,7 +249,7 @@ func (s *Stream) Close() {
 }
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
-	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary}
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary, Repeat: h.Repeat}
 }
 
 // ForwardStream is for a store: it starts the second hop of a large upload, and says to which store.

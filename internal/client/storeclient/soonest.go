@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/lag"
@@ -23,10 +24,6 @@ const (
 	declineLasts = 2 * time.Second
 	// maxDeclines is how often one upload may be declined on each hop.
 	maxDeclines = 2
-	// A sender lets spareDeclines happen at once, and beyond those one for each uploadsPerDecline uploads.
-	// So a grid that is busy throughout is sent little twice.
-	spareDeclines     = 16
-	uploadsPerDecline = 16
 
 	// A store that is listed as slow still gets one request in trickle, which shows when it has recovered.
 	trickle = 256
@@ -34,20 +31,34 @@ const (
 
 // experience is what a client has seen of the stores' speed.
 type experience struct {
-	puts, streams [2]lag.Times // at each site
+	puts, streams  [2]lag.Times // at each site
+	uploads, reads lag.Pace
+	overtaken      atomic.Uint64
+	linkFull       atomic.Pointer[time.Time] // when an upload last waited for the link
 
 	mu       sync.Mutex
 	declined map[uint32]time.Time // when each store last did
-	debt     int                  // in uploads
+	declines lag.Ration
+	losses   map[uint32]losses // of stores whose last reads were overtaken
 }
 
 func (e *experience) noteDecline(store uint32) {
+	e.passOver(store)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.declines.Spend()
+}
+
+// passOver treats stores as if they had declined.
+func (e *experience) passOver(stores ...uint32) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.declined == nil {
 		e.declined = map[uint32]time.Time{}
 	}
-	e.declined[store], e.debt = time.Now(), e.debt+uploadsPerDecline
+	for _, store := range stores {
+		e.declined[store] = time.Now()
+	}
 }
 
 // late reports whether a store has just declined an upload, or been slow with one.
@@ -61,8 +72,8 @@ func (e *experience) late(s *wire.StoreInfo) bool {
 // patience returns how long the next upload to a site is to wait at most, or zero if it may not be declined.
 func (e *experience) patience(l *listing, site uint32, small bool) int64 {
 	e.mu.Lock()
-	e.debt = max(e.debt-1, 0)
-	inDebt := e.debt >= spareDeclines*uploadsPerDecline
+	e.declines.Earn()
+	inDebt := !e.declines.Left()
 	e.mu.Unlock()
 	switch {
 	case inDebt || l == nil || len(l.bySite[site]) < 2:
@@ -84,7 +95,12 @@ func (e *experience) prompt(all []candidate) []candidate {
 }
 
 // slowToRead reports whether the copy at the other site is likely to come sooner.
-func slowToRead(s *wire.StoreInfo) bool { return s.GetSlowReads() && rand.IntN(trickle) != 0 }
+func (e *experience) slowToRead(s *wire.StoreInfo) bool {
+	e.mu.Lock()
+	lost := e.losses[s.GetId()]
+	e.mu.Unlock()
+	return lost.count >= lossesToAvoid && time.Since(lost.last) < declineLasts || s.GetSlowReads() && rand.IntN(trickle) != 0
+}
 
 // TakeTimes is for a store. It returns the mean time of the small puts that it has forwarded to each other store, since the last call.
 // A nil Client has forwarded none.

@@ -75,7 +75,7 @@ func TestAGridThatDeclinesEverythingIsSentLittleTwice(t *testing.T) {
 			declined++
 		}
 	}
-	if declined == 0 || declined > uploads/uploadsPerDecline+spareDeclines+1 {
+	if declined == 0 || declined > uploads/16+17 {
 		t.Errorf("%d of %d uploads were declined", declined, uploads)
 	}
 }

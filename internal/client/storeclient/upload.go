@@ -341,18 +341,16 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 			return u.note(first, nil, err)
 		}
 	}
-	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary}
+	if source, ok := errors.AsType[sourceError](u.readSmall()); ok {
+		return finalError(source)
+	}
+	t := u.sendSoonest(ctx, u.newTry(first, second, 0))
+	if !u.final && (t.final || t.size > u.size) {
+		u.size, u.final = t.size, t.final
+	}
 	// The primary must not pair the receipts of different attempts, as it asks no store again.
 	u.earlier, u.TellPrimary = u.holders(), false
-	if second != nil {
-		header.Forward = &second.Id
-	}
-	send, small := u.stream, u.final && u.size <= SmallBlob
-	if small {
-		send = u.put
-	}
-	u.offer(header, first, second, small)
-	reply, err := send(ctx, first, header)
+	first, second, header, reply, err := t.first, t.second, t.header, t.reply, t.err
 	if source, ok := err.(sourceError); ok {
 		return finalError(source)
 	}

@@ -69,19 +69,26 @@ func (t *Table) add(r *wire.Receipt) (found []*wire.Receipt, ready []*waiter) {
 	defer t.mu.Unlock()
 	b := blobOf(r.GetBlob())
 	found = t.receipts(b)
-	if len(found) == copies {
+	ofTry := slices.IndexFunc(found, func(other *wire.Receipt) bool { return other.GetRepeat() == r.GetRepeat() })
+	if isPair(found) || r.GetRepeat() > wire.MaxRepeats {
 		return nil, nil
 	}
 	if t.newer == nil || len(t.newer) >= remembered {
 		t.newer, t.older = map[blob][]*wire.Receipt{}, t.newer
 	}
-	found = append(slices.Clip(found), r)
-	t.newer[b] = found
-	if len(found) == copies {
-		ready = t.waiting[b]
-		delete(t.waiting, b)
+	if ofTry < 0 {
+		t.newer[b] = append(slices.Clip(found), r)
+		return nil, nil
 	}
+	found, ready = []*wire.Receipt{found[ofTry], r}, t.waiting[b]
+	t.newer[b] = found
+	delete(t.waiting, b)
 	return found, ready
+}
+
+// isPair reports whether a blob has both receipts of one try. Until then it has at most one of each.
+func isPair(found []*wire.Receipt) bool {
+	return len(found) == copies && found[0].GetRepeat() == found[1].GetRepeat()
 }
 
 // Await calls done with a blob's receipts once there are enough, which may be at once, or
@@ -89,7 +96,7 @@ func (t *Table) add(r *wire.Receipt) (found []*wire.Receipt, ready []*waiter) {
 func (t *Table) Await(id *wire.BlobID, done func([]*wire.Receipt)) {
 	b := blobOf(id)
 	t.mu.Lock()
-	if found := t.receipts(b); len(found) == copies {
+	if found := t.receipts(b); isPair(found) {
 		t.mu.Unlock()
 		done(found)
 		return

@@ -78,3 +78,23 @@ func TestOnlyRecentReceiptsAreKept(t *testing.T) {
 		t.Errorf("a recent blob has %d receipts", n)
 	}
 }
+
+func TestOnlyTheReceiptsOfOneTryArePaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		var stores []uint32
+		table.Await(name(1), func(found []*wire.Receipt) {
+			for _, r := range found {
+				stores = append(stores, r.GetCopy().GetStore())
+			}
+		})
+		for store, repeat := range []uint32{0, wire.MaxRepeats + 1, wire.MaxRepeats + 1, 1, 2, 1, 0, 2} {
+			r := receipt(1, uint32(store))
+			r.Repeat = repeat
+			table.Add(r)
+		}
+		if !slices.Equal(stores, []uint32{3, 5}) {
+			t.Errorf("the save was given the receipts of %v", stores)
+		}
+	})
+}

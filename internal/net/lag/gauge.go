@@ -4,6 +4,8 @@
 //   - A sender's Times know within a few uploads which stores have been slow for it, whatever the cause.
 //   - The primary's Judge knows within seconds, from all the stores' heartbeats, and every client is told.
 //
+// For work that a slow store has taken already, a sender's Pace says when to repeat it at another.
+//
 // Invariants:
 //   - Slow means slow beside the other stores of the same site. A site that is busy throughout has no slow store.
 //   - Nothing here decides what is safe. A wrong finding costs only time.

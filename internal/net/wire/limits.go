@@ -6,6 +6,8 @@ const (
 	MaxName = 255
 	// MaxBlob is the size of the largest blob.
 	MaxBlob = 1 << 30
+	// MaxRepeats is how often one attempt at an upload may be repeated because it is late.
+	MaxRepeats = 3
 	// MaxLanes is over how many connections an upload may spread its parts.
 	MaxLanes = 8
 	// ChecksumBlock is how many bytes of a copy a store verifies as one, and so how much

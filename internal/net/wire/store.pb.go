@@ -514,8 +514,9 @@ type UploadHeader struct {
 	// From a store, in protocol 8: one more part follows the last, with the digest that this store need not then make.
 	DigestFollows bool `protobuf:"varint,82,opt,name=digest_follows,json=digestFollows,proto3" json:"digest_follows,omitempty"`
 	// If above zero, the store may answer Declined, and do nothing, if it expects to take more nanoseconds than this.
-	Patience      int64 `protobuf:"varint,60,opt,name=patience,proto3" json:"patience,omitempty"`
-	AnyForward    bool  `protobuf:"varint,61,opt,name=any_forward,json=anyForward,proto3" json:"any_forward,omitempty"` // a quicker store at the same site may take the place of forward
+	Patience      int64  `protobuf:"varint,60,opt,name=patience,proto3" json:"patience,omitempty"`
+	Repeat        uint32 `protobuf:"varint,62,opt,name=repeat,proto3" json:"repeat,omitempty"`                           // which try of a late upload this is, up to MaxRepeats; zero for the first
+	AnyForward    bool   `protobuf:"varint,61,opt,name=any_forward,json=anyForward,proto3" json:"any_forward,omitempty"` // a quicker store at the same site may take the place of forward
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *UploadHeader) GetDigestFollows() bool {
 func (x *UploadHeader) GetPatience() int64 {
 	if x != nil {
 		return x.Patience
+	}
+	return 0
+}
+
+func (x *UploadHeader) GetRepeat() uint32 {
+	if x != nil {
+		return x.Repeat
 	}
 	return 0
 }
@@ -1582,7 +1590,7 @@ const file_store_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x17\n" +
-	"\aheld_up\x18< \x01(\x03R\x06heldUp\"\x9f\x03\n" +
+	"\aheld_up\x18< \x01(\x03R\x06heldUp\"\xb7\x03\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1594,7 +1602,8 @@ const file_store_proto_rawDesc = "" +
 	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBack\x12\x16\n" +
 	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12%\n" +
 	"\x0edigest_follows\x18R \x01(\bR\rdigestFollows\x12\x1a\n" +
-	"\bpatience\x18< \x01(\x03R\bpatience\x12\x1f\n" +
+	"\bpatience\x18< \x01(\x03R\bpatience\x12\x16\n" +
+	"\x06repeat\x18> \x01(\rR\x06repeat\x12\x1f\n" +
 	"\vany_forward\x18= \x01(\bR\n" +
 	"anyForwardB\n" +
 	"\n" +

@@ -209,6 +209,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.Ticket = m.Ticket
 	r.DigestFollows = m.DigestFollows
 	r.Patience = m.Patience
+	r.Repeat = m.Repeat
 	r.AnyForward = m.AnyForward
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
@@ -793,6 +794,9 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.AnyForward != that.AnyForward {
+		return false
+	}
+	if this.Repeat != that.Repeat {
 		return false
 	}
 	if this.HeldBack != that.HeldBack {
@@ -1805,6 +1809,13 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Repeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repeat))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AnyForward {
 		i--
@@ -2997,6 +3008,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 	}
 	if m.AnyForward {
 		n += 3
+	}
+	if m.Repeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repeat))
 	}
 	if m.HeldBack != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
@@ -4641,6 +4655,25 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AnyForward = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeat", wireType)
+			}
+			m.Repeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repeat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)

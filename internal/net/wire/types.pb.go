@@ -1153,6 +1153,7 @@ type Receipt struct {
 	// of its own.
 	Digest        []byte `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`
 	DigestSeal    []byte `protobuf:"bytes,61,opt,name=digest_seal,json=digestSeal,proto3" json:"digest_seal,omitempty"`
+	Repeat        uint32 `protobuf:"varint,62,opt,name=repeat,proto3" json:"repeat,omitempty"` // on the way from a store to the primary: as in UploadHeader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1242,13 @@ func (x *Receipt) GetDigestSeal() []byte {
 		return x.DigestSeal
 	}
 	return nil
+}
+
+func (x *Receipt) GetRepeat() uint32 {
+	if x != nil {
+		return x.Repeat
+	}
+	return 0
 }
 
 // Grant is a metadata server's sealed permission to use an inode's contents.
@@ -1962,7 +1970,7 @@ const file_types_proto_rawDesc = "" +
 	"\tmore_from\x18\x04 \x01(\x04R\bmoreFrom\x12\x14\n" +
 	"\x05sites\x18\x05 \x01(\rR\x05sites\x12\x1a\n" +
 	"\bwithheld\x18\x06 \x01(\bR\bwithheld\x12\x1a\n" +
-	"\bpathless\x18\a \x01(\rR\bpathlessJ\x06\b\xfc\x02\x10\xfd\x02\"\xe4\x01\n" +
+	"\bpathless\x18\a \x01(\rR\bpathlessJ\x06\b\xfc\x02\x10\xfd\x02\"\xfc\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x12\n" +
@@ -1972,7 +1980,8 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\xd3\x02\n" +
+	"digestSeal\x12\x16\n" +
+	"\x06repeat\x18> \x01(\rR\x06repeat\"\xd3\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +

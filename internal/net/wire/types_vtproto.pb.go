@@ -314,6 +314,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Size = m.Size
 	r.Checksum = m.Checksum
 	r.Copy = m.Copy.CloneVT()
+	r.Repeat = m.Repeat
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -983,6 +984,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if string(this.DigestSeal) != string(that.DigestSeal) {
+		return false
+	}
+	if this.Repeat != that.Repeat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2071,6 +2075,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Repeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repeat))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.DigestSeal) > 0 {
 		i -= len(m.DigestSeal)
 		copy(dAtA[i:], m.DigestSeal)
@@ -3025,6 +3036,9 @@ func (m *Receipt) SizeVT() (n int) {
 	l = len(m.DigestSeal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Repeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repeat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5409,6 +5423,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				m.DigestSeal = []byte{}
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeat", wireType)
+			}
+			m.Repeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repeat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

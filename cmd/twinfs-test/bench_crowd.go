@@ -82,7 +82,11 @@ A client takes four descriptors and a store seven, so run several for a large cr
 				}
 			}
 		})
-		return c.Run(ctx)
+		if err := c.Run(ctx); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d saved files were read back\n", c.Checked())
+		return err
 	}
 	return cmd
 }

@@ -54,8 +54,12 @@ func (c *Crowd) useCache(ctx context.Context, m member) {
 	for wait.Sleep(ctx, useEvery) {
 		c.tally.time(ctx, &c.tally.second.Reads, func() error {
 			top, err := m.find(ctx, treeTop)
-			if err == nil {
-				_, err = m.do(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: top}}})
+			if err != nil {
+				return err
+			}
+			reply, err := m.do(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: top}}})
+			if listed := len(reply.GetEntries()); err == nil && listed < c.Caching && !reply.GetMore() {
+				c.wrong.CompareAndSwap(nil, new(fmt.Errorf("a listing had %d of %d directories", listed, c.Caching)))
 			}
 			return err
 		})

@@ -57,8 +57,9 @@ type Crowd struct {
 	Name   string
 	Host   string // where the stores listen; loopback if empty
 
-	connected atomic.Int64
-	tally     tally
+	connected, checked atomic.Int64
+	wrong              atomic.Pointer[error] // the first answer that was
+	tally              tally
 }
 
 func userName(i int) string { return fmt.Sprintf("crowd%d", i) }
@@ -109,7 +110,10 @@ func (c *Crowd) Enrol(ctx context.Context, admin *metaclient.Router) error {
 // Connected returns how many clients have opened their sessions.
 func (c *Crowd) Connected() int { return int(c.connected.Load()) }
 
-// Run starts them, and keeps them until ctx ends.
+// Checked returns how many files have been read back.
+func (c *Crowd) Checked() int { return int(c.checked.Load()) }
+
+// Run starts them, and keeps them until ctx ends. It fails if any answer was wrong.
 func (c *Crowd) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := 0; i < c.Stores+c.Clients && ctx.Err() == nil; i++ {
@@ -120,7 +124,10 @@ func (c *Crowd) Run(ctx context.Context) error {
 		}
 		time.Sleep(startEvery)
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || c.wrong.Load() == nil {
+		return err
+	}
+	return *c.wrong.Load()
 }
 
 func (c *Crowd) dialer(role auth.Role, name string, i int) (*transport.Dialer, error) {

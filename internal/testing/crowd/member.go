@@ -1,7 +1,10 @@
 package crowd
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -18,6 +21,7 @@ import (
 const (
 	saveEvery = time.Second // on average
 	saveBytes = 4 << 10
+	checkFor  = time.Minute
 )
 
 var savesTop = []byte("crowd-saves")
@@ -63,12 +67,12 @@ func (c *Crowd) work(ctx context.Context, m member, saves bool) {
 	jobs.Wait()
 }
 
-// save fills a directory of the member's own until ctx ends.
+// save fills a directory of the member's own until ctx ends, and then reads it back.
 func (c *Crowd) save(ctx context.Context, m member) {
 	engine := files.New(files.Options{Router: m.router, Dialer: m.dialer})
 	defer engine.Close()
 	var dir *wire.Ref
-	contents := make([]byte, saveBytes)
+	var saved []int
 	for n := 0; wait.Sleep(ctx, saveEvery/2+rand.N(saveEvery)); n++ {
 		c.tally.time(ctx, &c.tally.second.Saves, func() error {
 			if dir == nil {
@@ -82,12 +86,45 @@ func (c *Crowd) save(ctx context.Context, m member) {
 			if err != nil {
 				return err
 			}
-			if err := put.Write(ctx, contents); err != nil {
+			if err := put.Write(ctx, contentsOf(dir, n)); err != nil {
 				put.Abort()
 				return err
 			}
-			_, err = put.Commit(ctx)
+			if _, err = put.Commit(ctx); err == nil {
+				saved = append(saved, n)
+			}
 			return err
 		})
 	}
+	after, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkFor)
+	defer cancel()
+	for _, n := range saved {
+		if err := m.check(after, engine, dir, n); err != nil {
+			c.wrong.CompareAndSwap(nil, new(fmt.Errorf("reading back file %d of directory %d: %w", n, dir.GetIno(), err)))
+			return
+		}
+		c.checked.Add(1)
+	}
+}
+
+func contentsOf(dir *wire.Ref, n int) []byte {
+	return bytes.Repeat(fmt.Appendf(nil, "%24d%8d", dir.GetIno(), n), saveBytes/32)
+}
+
+// check reads back a file whose save was confirmed.
+func (m member) check(ctx context.Context, engine *files.Engine, dir *wire.Ref, n int) error {
+	file, err := refOf(m.do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{fmt.Append(nil, n)}}}}))
+	if err != nil {
+		return err
+	}
+	h, err := engine.Open(ctx, m.caller, file, files.Flags{Read: true})
+	if err != nil {
+		return err
+	}
+	defer h.Discard()
+	got := make([]byte, saveBytes+1)
+	if size, err := h.ReadAt(ctx, got, 0); !bytes.Equal(got[:size], contentsOf(dir, n)) {
+		return cmp.Or(err, errors.New("it has the wrong bytes"))
+	}
+	return nil
 }

@@ -45,4 +45,4 @@ These were reasoned, and not timed.
 
 - An inode's value grows from about 45 bytes to 125. So the cache holds fewer for `stat` and listings, and a cold listing reads more. An `open` reads one key fewer, and an old file's one more.
 - Repair now writes inodes' keys. A `stat` of a file whose inline bytes have just been moved waits for that commit, as an `open` already did.
-- `salvage` goes by the inode keys that the lost history wrote. A file that only repair touched there is now listed too, if the grid has since changed or removed it. That errs to the safe side.
+- `salvage` goes by the inode keys that the lost history wrote. A file that only repair touched there is now listed too, if the grid has since changed or removed it. That errs to the safe side, and [X4561](bugs/X4561-a-salvage-lists-files-that-were-only-repaired.md) has since narrowed it.

@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -98,6 +100,47 @@ func TestQ29Q30Q4ASalvageListsAllThatTheLostHistoryHad(t *testing.T) {
 			t.Errorf("%s matches %q", pattern, found)
 		} else if got, err := os.ReadFile(found[0]); string(got) != want {
 			t.Errorf("%s has %q, want %q: %v", pattern, got, want, err)
+		}
+	}
+}
+
+// Repair writes the key of an inode with which a head lodges. That is no change to the file.
+func TestX4561ASalvageLeavesOutWhatTheLostHistoryOnlyRepaired(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("quota", "set", "project", "/p", "--scratch", "--bytes", "1GiB")
+	for _, name := range []string{"overwritten", "removed", "moved", "saved", "renamed", "closed", "linked"} {
+		g.Save("p/"+name, noise(1<<20))
+	}
+	for i := range 16 { // a file that was saved in the last few common records may be listed in any case
+		g.Must(g.North.Mkdir(g.Ctx, fmt.Sprint(i), 0o755))
+	}
+	g.WaitForOneCopyAtEachSite()
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Run("snapshot", "create", "/p", "s") // which has each file copied to a second machine
+	g.Save("p/saved", []byte("lost"))
+	g.Must(errors.Join(g.North.Rename(g.Ctx, "p/renamed", "p/final"), g.North.Chmod(g.Ctx, "p/closed", 0o600), g.North.Link(g.Ctx, "p/linked", "p/link")))
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	gridtest.Eventually(t, "the promotion", func() error {
+		_, err := g.Try("promote", gridtest.North, "--lose", gridtest.South)
+		return err
+	})
+	c := g.Client(gridtest.North)
+	for _, name := range []string{"p/overwritten", "p/saved", "p/closed"} {
+		g.Must(c.WriteFile(g.Ctx, name, []byte("newer"), 0o644))
+	}
+	g.Must(errors.Join(c.Remove(g.Ctx, "p/removed"), c.Rename(g.Ctx, "p/moved", "p/elsewhere"), c.Remove(g.Ctx, "p/renamed"), c.Remove(g.Ctx, "p/linked")))
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+
+	listing := g.Run("salvage")
+	wantPhrases(t, listing, "/p/saved", "/p/final", "/p/closed", "/p/link")
+	for _, name := range []string{"/p/overwritten", "/p/removed", "/p/moved"} {
+		if strings.Contains(listing, name) {
+			t.Errorf("only the grid has changed %s, but the salvage lists it:\n%s", name, listing)
 		}
 	}
 }

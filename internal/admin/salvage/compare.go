@@ -37,6 +37,21 @@ func named(r kv.Reader, ino uint64) (*namespace.File, error) {
 	return f, err
 }
 
+// onlyRepaired is for a file that the old history gave no name, but whose inode's key it wrote, as repair does if the head
+// lodges there. It reports whether the file's contents are still those of the fork, and it has no attribute that the grid's lacks.
+func (c *comparison) onlyRepaired(ino, fork uint64) bool {
+	was, wasErr := named(c.then, ino)
+	is, isErr := named(c.now, ino)
+	if wasErr != nil || isErr != nil || was == nil || !catalog.LodgesUnsavedSince(c.then, ino, fork) {
+		return false
+	}
+	if is == nil {
+		return true
+	}
+	differs, err := namespace.Differences(c.then, c.now, ino)
+	return err == nil && differs == nil
+}
+
 // compare sends an inode if the two histories disagree about it.
 func (c *comparison) compare(ctx context.Context, ino uint64) error {
 	was, wasErr := named(c.then, ino)

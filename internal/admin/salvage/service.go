@@ -142,9 +142,13 @@ func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, content
 		return failed == nil
 	}
 	visit := func(key []byte) bool { return compare(namespace.InodeOf(key)) }
+	var newlyNamed map[uint64]bool
+	if err == nil && failed == nil {
+		newlyNamed, err = namedSince(old, then, fork)
+	}
 	if lo, hi = namespace.InodeKeys(); err == nil && failed == nil {
 		err = old.ChangedKeys(fork, lo, hi, func(key []byte) bool {
-			if ino := namespace.InodeOf(key); namespace.SameInode(then, now, ino) { // only the head that lodges with it has changed
+			if ino := namespace.InodeOf(key); namespace.SameInode(then, now, ino) || !newlyNamed[ino] && c.onlyRepaired(ino, fork) {
 				return noteIfMerged(ino)
 			}
 			return visit(key)
@@ -161,6 +165,20 @@ func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, content
 		}
 	}
 	return cmp.Or(failed, err)
+}
+
+// namedSince returns the inodes that have a name which was given after a record.
+func namedSince(db *metadb.DB, state kv.Reader, record uint64) (map[uint64]bool, error) {
+	inos := map[uint64]bool{}
+	var failed error
+	lo, hi := namespace.EntryKeys()
+	err := db.ChangedKeys(record, lo, hi, func(key []byte) bool {
+		var ino uint64
+		ino, failed = namespace.InodeNamedBy(state, key)
+		inos[ino] = true
+		return failed == nil
+	})
+	return inos, cmp.Or(err, failed)
 }
 
 // storesOf returns the stores by the numbers that the old history gave them, and

@@ -57,6 +57,12 @@ func CheckContents(r kv.Reader, ino uint64, c Contents) error {
 // FileKeys returns the range of keys for heads that do not lodge. Whatever changes a file's extents writes its key there, or its inode's.
 func FileKeys() (lo, hi []byte) { return headKey(0), kv.PrefixEnd(headKey(0)[:1]) }
 
+// LodgesUnsavedSince reports whether a file's head lodges with its inode, and surely no record after the given one has changed its contents.
+func LodgesUnsavedSince(r kv.Reader, ino, record uint64) bool {
+	f, found := reading(r).open(ino)
+	return found && f.err == nil && f.lodges && f.version <= record
+}
+
 // FileOf returns the number of the inode that has a key in that range.
 func FileOf(key []byte) uint64 {
 	if len(key) != inoPrefix {

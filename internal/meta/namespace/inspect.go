@@ -155,6 +155,19 @@ func SameInode(a, b kv.Reader, ino uint64) bool {
 	return found && string(one) == string(other)
 }
 
+// EntryKeys returns the range of keys that holds the names. Whatever gives a name writes its key there.
+func EntryKeys() (lo, hi []byte) { return entryKey(0, nil), []byte{entryTable + 1} }
+
+// InodeNamedBy returns the number of the inode that a key in that range names, or zero.
+func InodeNamedBy(r kv.Reader, key []byte) (uint64, error) {
+	entry, taken := r.Get(key)
+	if !taken {
+		return 0, nil
+	}
+	ino, _, err := decodeEntry(entry)
+	return ino, err
+}
+
 // InodeOf returns the number of the inode that has a key in that range.
 func InodeOf(key []byte) uint64 {
 	if len(key) < keyHead {

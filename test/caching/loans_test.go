@@ -171,7 +171,7 @@ func TestX4560AnOpenDirectoryOfASnapshotIsEmptiedToo(t *testing.T) {
 		end.do()
 		gridtest.Eventually(t, "the end of the listing", func() error {
 			if err := as(bob, list); !errors.Is(err, end.want) {
-				return fmt.Errorf("in the snapshot that is %s, it gives: %w", end.snapshot, err)
+				return fmt.Errorf("in the snapshot that is %s, it gives: %s", end.snapshot, fmt.Sprint(err))
 			}
 			return nil
 		})

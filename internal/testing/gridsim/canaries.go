@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -17,7 +18,6 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/faults"
-	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
 )
 
 // canaries are files that are never changed or removed, and whose bytes can be found by searching
@@ -78,21 +78,44 @@ func newPiece() []byte {
 // A survey says which machines have synced each piece, and have not deleted it.
 type survey map[string][]*machine
 
-func (c *canaries) survey() survey { return c.surveyOf((*simdisk.Disk).Synced) }
-
-func (c *canaries) surveyOf(view func(*simdisk.Disk) *simdisk.Disk) survey {
+func (c *canaries) survey() survey {
 	s := survey{}
 	for _, m := range c.machines {
 		if !m.isServer() || m.node.Role == config.RoleWitness {
 			continue
 		}
-		for piece := range piecesOn(view(m.disk)) {
-			if !slices.Contains(s[string(piece)], m) {
-				s[string(piece)] = append(s[string(piece)], m)
-			}
+		synced := m.disk.Synced()
+		if s.add(m, piecesOn(synced)); !isStore(m) {
+			s.add(m, slices.Values(piecesInTables(synced)))
 		}
 	}
 	return s
+}
+
+// undeleted is a survey of the stores, by what they have written and not only by what they have synced.
+func (c *canaries) undeleted() survey {
+	s := survey{}
+	for _, m := range c.machines {
+		if isStore(m) {
+			s.add(m, piecesOn(m.disk))
+		}
+	}
+	return s
+}
+
+func (s survey) add(m *machine, pieces iter.Seq[[]byte]) {
+	for piece := range pieces {
+		if !slices.Contains(s[string(piece)], m) {
+			s[string(piece)] = append(s[string(piece)], m)
+		}
+	}
+}
+
+// keptAt returns the sites whose stores have a canary. A deletion counts from when it is written,
+// so that one is judged by the faults that came before it, and not by those before its sync.
+func (c *canaries) keptAt(synced, undeleted survey, k *canary) []string {
+	left := c.sites(undeleted, k, isStore)
+	return slices.DeleteFunc(c.sites(synced, k, isStore), func(site string) bool { return !slices.Contains(left, site) })
 }
 
 // sites returns those at which every piece is on a machine that counts.
@@ -213,10 +236,10 @@ func (c *canaries) checkConfirmed(ctx context.Context, k *canary, began, closing
 
 // checkKept is called often, and just before a fault destroys anything.
 func (c *canaries) checkKept() survey {
-	s := c.survey()
+	s, undeleted := c.survey(), c.undeleted()
 	for _, k := range c.all {
 		had := k.stored
-		if k.stored = c.sites(s, k, isStore); !containsAll(k.stored, had) {
+		if k.stored = c.keptAt(s, undeleted, k); !containsAll(k.stored, had) {
 			c.trace.failf("a site's last copy of %s was destroyed: %v had it, and %v now has", k.name, had, k.stored)
 		}
 		c.checkDoubled(s, k)
@@ -249,13 +272,11 @@ func (c *canaries) checkDoubledWithout(drained *machine) {
 	}
 }
 
-// excuseLosses is called just after a fault has destroyed something. A deletion that a store has
-// already written came before that fault, though it is synced after.
+// excuseLosses is called just after a fault has destroyed something.
 func (c *canaries) excuseLosses() {
-	synced, written := c.survey(), c.surveyOf(func(d *simdisk.Disk) *simdisk.Disk { return d })
+	s, undeleted := c.survey(), c.undeleted()
 	for _, k := range c.all {
-		undeleted := c.sites(written, k, isStore)
-		k.stored = slices.DeleteFunc(c.sites(synced, k, isStore), func(site string) bool { return !slices.Contains(undeleted, site) })
+		k.stored = c.keptAt(s, undeleted, k)
 	}
 }
 

@@ -53,14 +53,16 @@ func TestX1123ASaveThatIsWaitingFollowsAMovedUpload(t *testing.T) {
 	saved := make(chan error, 1)
 	go func() { saved <- h.Flush(ctx) }()
 
-	removeStoresOf(t, g.engine(t), first)
+	for _, name := range removeStoresOf(t, g.engine(t), first) {
+		g.stop[name]() // or the old receipts could still be topped up from it
+	}
 	close(slow.granted)
 	check(t, <-saved)
 	wantSaved(t, g.engine(t), h, append(want, "tail"...))
 }
 
 // removeStoresOf drains and removes each store that has a copy of a freed buffer.
-func removeStoresOf(t *testing.T, operator *Engine, buf *unsaved.Buffer) {
+func removeStoresOf(t *testing.T, operator *Engine, buf *unsaved.Buffer) (names []string) {
 	ctx := t.Context()
 	copies := buf.Stored(ctx).Copies
 
@@ -83,7 +85,9 @@ func removeStoresOf(t *testing.T, operator *Engine, buf *unsaved.Buffer) {
 		if slices.ContainsFunc(buf.Stored(ctx).Copies, c.EqualVT) {
 			t.Errorf("%s was removed with a copy of the upload", name)
 		}
+		names = append(names, name)
 	}
+	return names
 }
 
 // The second site has no store left to take a copy, so only the first site's can move.

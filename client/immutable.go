@@ -24,8 +24,6 @@ type Freeze struct {
 }
 
 const (
-	// surveysAtOnce is how many requests check a tree at once.
-	surveysAtOnce = 16
 	// freezeAttempts is how often a tree may change, or have a file open, before Freeze gives up. The first attempt
 	// commits what mounts have written behind, which ends it, and a mount may be a moment late in saying that a file is closed.
 	freezeAttempts = 5
@@ -56,7 +54,10 @@ func (d *Dir) attemptFreeze(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	proof, err := d.survey(ctx)
+	proof := new(wire.SurveyProof)
+	err := d.survey(ctx, func(parts [][]byte) *wire.Request {
+		return &wire.Request{Op: &wire.Request_FreezeSurvey{FreezeSurvey: &wire.FreezeSurvey{Dir: d.ref, Parts: parts}}}
+	}, func(reply *wire.Reply) { proof.Add(reply.Surveyed.GetProof()) })
 	if err != nil {
 		return err
 	}
@@ -67,38 +68,6 @@ func (d *Dir) changeFreeze(ctx context.Context, change *wire.FreezeChange) error
 	change.Dir = d.ref
 	_, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_FreezeChange{FreezeChange: change}})
 	return err
-}
-
-// survey has the servers check all of a tree. It takes the newest parts first, which keeps few of them waiting.
-func (d *Dir) survey(ctx context.Context) (_ *wire.SurveyProof, failure error) {
-	type answer struct {
-		*wire.Surveyed
-		err error
-	}
-	answers, asking := make(chan answer), 0
-	ask := func(parts [][]byte) {
-		asking++
-		go func() {
-			reply, err := d.read(ctx, &wire.Request{Op: &wire.Request_FreezeSurvey{FreezeSurvey: &wire.FreezeSurvey{Dir: d.ref, Parts: parts}}})
-			answers <- answer{reply.GetSurveyed(), err}
-		}()
-	}
-	var left [][]byte
-	proof := new(wire.SurveyProof)
-	for ask(nil); asking > 0; {
-		got := <-answers
-		if asking--; failure == nil {
-			failure = got.err
-		}
-		proof.Add(got.GetProof())
-		d.client.listed.Add(int64(got.GetFiles()))
-		for left = append(left, got.GetParts()...); failure == nil && len(left) > 0 && asking < surveysAtOnce; {
-			rest := len(left) - min(1+len(left)/surveysAtOnce, len(left), wire.MaxSurveyParts)
-			ask(append([][]byte(nil), left[rest:]...))
-			left = left[:rest]
-		}
-	}
-	return proof, failure
 }
 
 // Thaw makes an immutable tree writable again. It is no error if the tree is not immutable. On mounts it is as if a copy had been

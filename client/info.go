@@ -37,7 +37,7 @@ func (i *Info) ModTime() time.Time { return time.Unix(0, i.attr.GetMtime()) }
 // ChangeTime returns when the file or its attributes last changed. Unlike ModTime, it cannot be set.
 func (i *Info) ChangeTime() time.Time { return time.Unix(0, i.attr.GetCtime()) }
 
-// AccessTime returns the time of last access. Reading does not change it.
+// AccessTime returns when a regular file was first read on the last day that it was, by UTC, or else the time that it was given.
 func (i *Info) AccessTime() time.Time { return time.Unix(0, i.attr.GetAtime()) }
 
 // Stored returns how many of a regular file's bytes are not in holes.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,15 +18,28 @@ func duCommand(a *app) *cobra.Command {
 		Use:   "du PATH...",
 		Short: "Show how many bytes and files a tree has",
 		Long: "Show how many bytes and files a tree has. A project is answered at once, and anything else is walked.\n" +
-			"Holes and the trash are left out, and a file with several names counts once.",
-		Example: "  twinfs du /projects/lhc\n  twinfs du --json /home/ada /scratch",
+			"Holes and the trash are left out, and a file with several names counts once.\n" +
+			"With --by-age the servers walk it, and add up its regular files by when each was last read or written.",
+		Example: "  twinfs du /projects/lhc\n  twinfs du --json /home/ada /scratch\n  twinfs du --by-age /projects",
 		Args:    argCount(1, -1),
 	}
 	cmd.Flags().Bool("help", false, "help for du") // which frees -h
 	cmd.Flags().BoolP("human-readable", "h", false, "as always")
 	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
+	byAge := cmd.Flags().Bool("by-age", false, "show bytes and files by their last use, for each project and owner")
 	return a.commandOnEachPath(cmd, followsLink, true, func(ctx context.Context, c *client.Client, name string) error {
+		if *byAge {
+			report, err := a.reportAges(ctx, c, name)
+			switch {
+			case err != nil:
+			case *asJSON:
+				err = writeJSON(cmd.OutOrStdout(), report)
+			default:
+				err = report.write(cmd.OutOrStdout())
+			}
+			return cmp.Or(err, leftOut(report.Unreadable))
+		}
 		hide := showWalk(c)
 		u, err := c.Usage(ctx, name)
 		hide()
@@ -36,9 +50,13 @@ func duCommand(a *app) *cobra.Command {
 		default:
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), human.Printable(name))
 		}
-		if err == nil && u.Unreadable > 0 {
-			return fmt.Errorf("the totals leave out what you may not read, in %s; check the modes, and --credential", human.Count(u.Unreadable, "place"))
-		}
-		return err
+		return cmp.Or(err, leftOut(u.Unreadable))
 	})
+}
+
+func leftOut(unreadable int64) error {
+	if unreadable == 0 {
+		return nil
+	}
+	return fmt.Errorf("the totals leave out what you may not read, in %s; check the modes, and --credential", human.Count(unreadable, "place"))
 }

@@ -3,11 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,11 +33,13 @@ For a mount's user, they are whole paths on that mount.
     -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
     -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES
     -newer PATH, -cnewer PATH             -ctime DAYS, -cmin MINUTES
+    -anewer PATH                          -atime DAYS, by the day of last reading
+    -perm MODE, -perm -ALL, -perm /ANY    -xattr NAME
     -user NAME, -group NAME               -links N, -inum N
     -single-site                          a file that is not yet at both sites
     !, -not, -a, -o, ( )                  join tests
     -maxdepth N, -mindepth N              -print, -print0, -ls`,
-		Example: "  twinfs find /results -name '*.h5' -size +1G\n  twinfs find /scratch -type f -mtime +30 -print0 | xargs -0 twinfs rm\n" +
+		Example: "  twinfs find /results -name '*.h5' -size +1G\n  twinfs find /scratch -type f -atime +30 -mtime +30 -print0 | xargs -0 twinfs rm\n" +
 			"  twinfs find /results -single-site",
 	}
 	var f finder
@@ -63,7 +67,7 @@ For a mount's user, they are whole paths on that mount.
 		}
 		f.printer = a.newPrinter(ctx, cmd, c, f.format)
 		defer f.names.close()
-		if err := cmp.Or(f.checkOwners(), f.readReferences(ctx, a)); err != nil {
+		if err := cmp.Or(f.checkOwners(), f.readReferences(ctx, a), f.checkReadsAreNoted(ctx)); err != nil {
 			return err
 		}
 		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() { // or the list itself shows the progress
@@ -93,6 +97,7 @@ type finder struct {
 	minDepth, maxDepth int
 	named              [][2]string // the kind and name of each owner that a test names
 	references         []*reference
+	testsAtime         bool
 	visiting           *client.Entry
 	untested           error // why it is not known whether that passes
 }
@@ -129,6 +134,25 @@ func (f *finder) checkOwners() error {
 		}
 	}
 	return nil
+}
+
+// checkReadsAreNoted keeps a purge from taking every old file for an unread one.
+func (f *finder) checkReadsAreNoted(ctx context.Context) (err error) {
+	if f.testsAtime {
+		_, err = f.client.ReadsNotedSince(ctx)
+	}
+	return err
+}
+
+// hasXattr asks only about a file that has some.
+func (f *finder) hasXattr(name string) fileTest {
+	return func(string, *client.Info) bool {
+		_, err := f.visiting.Xattr(f.cmd.Context(), name)
+		if !errors.Is(err, syscall.ENODATA) {
+			f.untested = cmp.Or(f.untested, err)
+		}
+		return err == nil
+	}
 }
 
 // isSingleSite asks about the file, since a listing does not say where copies are.

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/rights"
 	"github.com/twinfs/twinfs/internal/base/glob"
 )
 
@@ -142,12 +143,20 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		return func(_ string, info *client.Info) bool { return typeLetter(info.Mode()) == letter[0] }, err
 	case "size":
 		return sizeTest(operand())
-	case "mtime", "ctime":
-		return daysTest(operand(), timeTestedBy(name))
+	case "perm":
+		return permTest(operand())
+	case "xattr":
+		attribute := operand()
+		if !strings.Contains(attribute, ".") {
+			err = errors.New("give an attribute's whole name, such as user.checksum")
+		}
+		return p.hasXattr(attribute), err
+	case "atime", "mtime", "ctime":
+		return daysTest(operand(), p.timeTestedBy(name))
 	case "mmin", "cmin":
-		return minutesTest(operand(), timeTestedBy(name))
-	case "newer", "cnewer":
-		than, timeOf := &reference{path: operand()}, timeTestedBy(name)
+		return minutesTest(operand(), p.timeTestedBy(name))
+	case "newer", "anewer", "cnewer":
+		than, timeOf := &reference{path: operand()}, p.timeTestedBy(name)
 		p.references = append(p.references, than)
 		return func(_ string, info *client.Info) bool { return timeOf(info).After(than.modified) }, nil
 	case "links":
@@ -220,6 +229,23 @@ func numberTest(text string, measure func(*client.Info) int64) (fileTest, error)
 	return func(_ string, info *client.Info) bool { return cmp.Compare(measure(info), int64(n)) == want }, err
 }
 
+// permTest takes a mode as chmod does. After a dash a file must have all its bits, and after a slash any.
+func permTest(text string) (fileTest, error) {
+	text, all := strings.CutPrefix(text, "-")
+	text, some := strings.CutPrefix(text, "/")
+	mode, err := rights.ParseMode(text, 0)
+	return func(_ string, info *client.Info) bool {
+		has, want := info.PermissionBits(), mode.Of(0, info.IsDir())
+		switch {
+		case all:
+			return has&want == want
+		case some:
+			return has&want != 0 || want == 0
+		}
+		return has == want
+	}, err
+}
+
 // sizeTest rounds a size up to whole units, as find does.
 func sizeTest(text string) (fileTest, error) {
 	unit := int64(512)
@@ -232,8 +258,12 @@ func sizeTest(text string) (fileTest, error) {
 	return numberTest(text, func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
 }
 
-func timeTestedBy(test string) func(*client.Info) time.Time {
-	if strings.HasPrefix(test, "c") {
+func (p *findParser) timeTestedBy(test string) func(*client.Info) time.Time {
+	switch test[0] {
+	case 'a':
+		p.testsAtime = true
+		return (*client.Info).AccessTime
+	case 'c':
 		return (*client.Info).ChangeTime
 	}
 	return (*client.Info).ModTime

@@ -150,6 +150,7 @@ type fileDescription struct {
 	Links      int       `json:"links"`
 	Inode      uint64    `json:"inode"`
 	Modified   time.Time `json:"modified"`
+	Accessed   time.Time `json:"accessed"`
 	Generation uint64    `json:"generation"`
 	Sites      []string  `json:"sites,omitempty"`
 	Stale      bool      `json:"stale"`
@@ -158,7 +159,7 @@ type fileDescription struct {
 func describeFile(ctx context.Context, c *client.Client, name string, info *client.Info) (d fileDescription, err error) {
 	d = fileDescription{
 		Path: name, Name: info.Name(), Type: typeWord(info.Type()), Size: info.Size(), Mode: unixMode(info.Mode()),
-		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.ShownInode(), Modified: info.ModTime(),
+		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.ShownInode(), Modified: info.ModTime(), Accessed: info.AccessTime(),
 		Generation: info.Generation(), Sites: info.Sites(), Stale: info.Stale(),
 	}
 	// A number that cannot be translated is shown as the grid has it.

@@ -68,6 +68,7 @@ func (d fileDescription) writeFields(w io.Writer) error {
 	}
 	field("modified", d.Modified.Format(time.RFC3339Nano))
 	if d.Type == "file" {
+		field("accessed", d.Accessed.Format(time.RFC3339Nano))
 		field("generation", d.Generation)
 		field("sites", strings.Join(d.Sites, ","))
 	}

@@ -110,6 +110,9 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 		f.stores.note(f.now(), c.from.Peer, c.GetUpkeep().GetHeartbeat())
 		return p.Upkeep(c.forPrimary())
 	}
+	if c.GetNoteReads() != nil {
+		return p.NoteReads(c.forPrimary())
+	}
 	return p.KeepAlive(c.forPrimary())
 }
 

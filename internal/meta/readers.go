@@ -65,7 +65,9 @@ func (r *readers) serve(ctx context.Context, queue chan []call, rest func()) {
 	}
 }
 
-func (c call) isListing() bool { return c.GetReadDir() != nil || c.GetSnapshotDiff() != nil }
+func (c call) isListing() bool {
+	return c.GetReadDir() != nil || c.GetSnapshotDiff() != nil || c.IsSurvey()
+}
 
 func (r *readers) laneOf(reads []call) (queue chan []call, turns *limits.Pool) {
 	if reads[0].isListing() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/gate"
@@ -14,6 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -29,13 +31,16 @@ type retirement struct {
 
 // reconcile makes the latch and a primary's keys agree, if either knows of the retirement.
 func reconcile(latch *gate.Latch, tx kv.Txn) error {
-	if gate.Retired(tx) {
-		return latch.Retire()
+	if !gate.Retired(tx) && !latch.Retired() {
+		return nil
 	}
-	if latch.Retired() {
-		gate.Record(tx)
-	}
-	return nil
+	recordRetirement(tx)
+	return latch.Retire()
+}
+
+func recordRetirement(tx kv.Txn) {
+	gate.Record(tx)
+	namespace.BeginNotingReads(tx, time.Now().UnixNano())
 }
 
 // load sets the latch from the keys, which know better if they have been restored from a backup.
@@ -85,7 +90,7 @@ func (r *retirement) record(ctx context.Context) error {
 		return wire.WrongServer
 	}
 	err := p.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-		gate.Record(tx)
+		recordRetirement(tx)
 		return nil
 	})
 	if errors.Is(err, wire.Deposed) {

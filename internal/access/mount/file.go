@@ -25,6 +25,7 @@ func openFlags(flags uint32) files.Flags {
 		Execute:   execute,
 		Truncate:  truncate,
 		Exclusive: flags&unix.O_EXCL != 0,
+		Unnoted:   flags&unix.O_NOATIME != 0,
 	}
 }
 

@@ -102,7 +102,7 @@ func (fs *fileSystem) node(id uint64) *node { return whole(fs.nodes.Get(id)) }
 
 // statOf shows a node of the live tree with some attributes.
 func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
-	s := stat{Attr: a, node: n.ID, stIno: fs.stIno(a.Ino), links: a.Nlink, terms: kernelcache.Live.Terms()}
+	s := stat{Attr: a, node: n.ID, stIno: fs.stIno(a.Ino), links: a.Nlink, atime: fs.router.Reads().Atime(a), terms: kernelcache.Live.Terms()}
 	if n.kernel.MayHaveStores() { // tar takes a file with no blocks for one hole, and reads nothing
 		s.mapped = a.Size
 	}

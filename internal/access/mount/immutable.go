@@ -84,8 +84,11 @@ func findFrozenRoot(ctx context.Context, o Options) (*frozenRoot, error) {
 func newSnapshots(fs *fileSystem) *snapshots {
 	s := &snapshots{fs: fs}
 	if root := fs.frozen; root != nil {
-		s.nodes.makeRoot(s.foundFrozen(root.attr, root.attr.ShownIdentity()))
+		n := s.foundFrozen(root.attr, root.attr.ShownIdentity())
+		s.nodes.makeRoot(n)
+		s.noteEntered(n)
 	}
+	fs.router.Reads().Recheck(s.noteLastingUse)
 	return s
 }
 

@@ -106,6 +106,7 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_mount_metadata_bytes", "The size of the cached answers.", float64(cached.Bytes))
 	sheet.Gauge("twinfs_mount_callbacks", "Subjects that the primary is to recall before they change.", float64(cached.Callbacks))
 	sheet.Counter("twinfs_mount_overtaken_total", "Uploads and reads that were late at one store, and were finished by another.", float64(w.engine.Overtaken()))
+	sheet.Counter("twinfs_mount_unnoted_reads_total", "Reads that will not show in an atime, since too many were waiting for the primary.", float64(w.router.Reads().Lost()))
 	behind := w.router.Leases().Stats()
 	sheet.Counter("twinfs_mount_written_behind_total", "Changes that were answered before they were committed.", float64(behind.Answered))
 	sheet.Counter("twinfs_mount_lost_changes_total", "Changes that were written behind, and then could not be made.", float64(behind.Lost))

@@ -257,7 +257,7 @@ func (p *past) getXattr(c *call, name string, room int) ([]byte, error) {
 	case name == capabilityXattr:
 		return nil, wire.NoAttribute
 	case name == sitesXattr && n.Version != 0:
-		handle, err := n.open(c, files.Flags{Read: true})
+		handle, err := n.open(c, files.Flags{Read: true, Unnoted: true})
 		if err != nil {
 			return nil, err
 		}

@@ -65,6 +65,11 @@ type knownSnapshot struct {
 	stalePath atomic.Bool
 	immutable atomic.Bool // it is that of an immutable tree, which may have been thawed
 	nodes     int         // guarded by the table's lock
+
+	// These are for entered.go.
+	first             *snapshotNode
+	opens             atomic.Int64 // of its files
+	entered, reported atomic.Int64 // when it first was, on the last day that it was; and when that was last reported
 }
 
 // snapshotKey is all that tells one snapshotNode from another.
@@ -125,7 +130,7 @@ func (t *snapshotTable) remember(top uint64, a *wire.Attr, newLoan func(top *wir
 		t.byKey[key], t.byID[n.id] = n, n
 		if !n.isList() {
 			if t.known[a.Snapshot] == nil {
-				t.known[a.Snapshot] = &knownSnapshot{loan: newLoan(a.Ref())}
+				t.known[a.Snapshot] = &knownSnapshot{loan: newLoan(a.Ref()), first: n}
 			}
 			n.of = t.known[a.Snapshot]
 			n.of.nodes++

@@ -63,7 +63,7 @@ func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.
 
 // statOf shows one link for the list, which tells find not to count on that number.
 func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
-	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, terms: n.kind().Terms()}
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink, atime: n.atimeOf(a), terms: n.kind().Terms()}
 	if n.isList() {
 		shown.links = 1
 	}
@@ -79,7 +79,9 @@ func (s *snapshots) lookup(c *call, name string) (stat, error) {
 		step.Dir = dir.found.Load()
 	}
 	reply, err := c.do(lookUpIn(step.By, dir.ref(), name))
-	step.Found, step.Stale = reply.GetAttr(), reply.GetStale() || dir.isStale()
+	if step.Found, step.Stale = reply.GetAttr(), reply.GetStale() || dir.isStale(); err == nil {
+		s.noteEntered(dir)
+	}
 	if errors.Is(err, wire.NotFound) && !dir.isList() {
 		if terms := dir.of.loan.Terms(step); terms.Name > 0 {
 			return stat{terms: terms}, nil
@@ -205,6 +207,8 @@ func (s *snapshots) open(c *call, kernelFlags uint32) (file, kernelcache.Terms, 
 	if err != nil {
 		return nil, kernelcache.Terms{}, err
 	}
+	s.noteEntered(n)
+	n.of.opens.Add(1)
 	kind := kernelcache.Snapshot
 	if n.of.immutable.Load() && !c.fs.router.Leases().WritesBehind() {
 		kind = kernelcache.Immutable
@@ -223,6 +227,11 @@ func (f snapshotFile) read(c *call, t transfer, into []byte) (int, error) {
 		f.handle.ReadingUnder(f.node.lineage(), f.node.foundAt.Load().name)
 	}
 	return f.frozenFile.read(c, t, into)
+}
+
+func (f snapshotFile) release(c *call) {
+	f.node.of.opens.Add(-1)
+	f.frozenFile.release(c)
 }
 
 // A snapshotStream is an open directory of a snapshot, which is listed a page at a time.

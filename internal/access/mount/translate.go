@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -49,7 +50,7 @@ func fillAttr(out *fuse.Attr, c *call, s stat, err error) error {
 		Rdev:    s.Rdev,
 		Blksize: preferredTransfer,
 	}
-	out.Atime, out.Atimensec = splitTime(s.Atime)
+	out.Atime, out.Atimensec = splitTime(cmp.Or(s.atime, s.Atime))
 	out.Mtime, out.Mtimensec = splitTime(s.Mtime)
 	out.Ctime, out.Ctimensec = splitTime(s.Ctime)
 	if s.standIn != 0 { // the caller's own, or the kernel might refuse it in a sticky directory without asking

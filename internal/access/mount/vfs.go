@@ -75,6 +75,7 @@ type stat struct {
 	node    uint64
 	stIno   uint64
 	links   uint32
+	atime   int64  // in place of that of the Attr, unless it is zero
 	mapped  uint64 // the bytes that may have been stored to, unknown to the mount
 	terms   kernelcache.Terms
 	standIn uint32 // the kind of file as which the node is shown, unless that is its own

@@ -53,7 +53,7 @@ func narrow(req *wire.Request) bool {
 	case *wire.Request_TrashChange, *wire.Request_KeyChange, *wire.Request_VersionChange,
 		*wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
 	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff, *wire.Request_SnapshotChange:
-	case *wire.Request_FreezeChange, *wire.Request_FreezeSurvey, *wire.Request_FreezeQuery:
+	case *wire.Request_FreezeChange, *wire.Request_FreezeSurvey, *wire.Request_FreezeQuery, *wire.Request_AgeSurvey:
 	case *wire.Request_SnapshotRestore:
 		op.SnapshotRestore.Inos = nil
 	case *wire.Request_AccountQuery:

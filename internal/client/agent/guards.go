@@ -111,6 +111,7 @@ func (s *Server) withUnsaved(r *http.Request, a *wire.Attr) *wire.Attr {
 	if a.GetSignature() == 0 || a.Snapshot != 0 { // without one, the caller may know only the name
 		return a
 	}
+	a.Atime = s.o.Router.Reads().Atime(a)
 	stored := s.guards().HasStores(r.Context(), processOf(r), a.Ino)
 	if !stored && !s.o.Engine.HasUnsaved(a.Ino) {
 		return a

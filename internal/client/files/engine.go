@@ -135,6 +135,7 @@ func New(o Options) *Engine {
 	})
 	e.contents = fetch.NewReader(o.Router, blobs, cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), o.Dialer.Grid.ID, e.workers)
 	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
+	o.Router.Reads().Recheck(e.noteOpenFiles)
 	o.Router.SetOpenFiles(func() []*wire.Hold {
 		if o.RootIsOpen {
 			return append(e.vnodes.openFiles(), &wire.Hold{Ino: wire.RootIno})

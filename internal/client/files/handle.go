@@ -28,6 +28,8 @@ type Flags struct {
 	// Frozen, for a private handle, lets the open be answered from the cache. The file must
 	// be a snapshot's, and the opener must not ask the handle where its copies are.
 	Frozen bool
+	// Unnoted keeps its reads from moving the atime.
+	Unnoted bool
 	// Replace, for a private handle, starts it with an empty file. Others see the old
 	// contents until its first save, which takes the place of whatever is there then.
 	Replace bool
@@ -65,6 +67,7 @@ type reader struct {
 	joined     int64  // the file's Attr.Joined, if a stale server opened it; see joined.go
 	readStreak fetch.Streak
 	readTrail  fetch.Trail
+	notedAt    atomic.Int64 // see noteRead
 	locks      locks.Holder
 }
 
@@ -222,6 +225,9 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	if err != nil {
 		h.Discard()
 		return nil, err
+	}
+	if (!f.Private || f.Frozen) && !h.created {
+		h.noteRead()
 	}
 	return h, nil
 }

@@ -43,6 +43,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 	if !h.access.read {
 		return 0, wire.Errorf(wire.AccessDenied, "the file is not open for reading")
 	}
+	h.noteRead()
 	relocations := map[int64]int{}
 	for range maxChases {
 		pieces, end, err := h.locateSaved(ctx, off, int64(len(p)), mayStop)

@@ -36,6 +36,7 @@ type vnode struct {
 	writers    []*writer
 	users      users
 	opener     *access // the last that came with a grant, which proves to the primary that the file was opened
+	lastReader *access // whose read was last noted, or nil
 	locks      locks.Table
 	setbacks   setbacks
 

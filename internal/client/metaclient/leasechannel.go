@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/client/reads"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -22,6 +23,7 @@ type grantor struct {
 type leaseChannel struct {
 	cache   *cache.Cache
 	ranges  *rangeLeases
+	reads   *reads.Log
 	grantor atomic.Pointer[grantor] // nil if there is none
 	left    bool                    // the client is about to close, and follows no primary
 }
@@ -77,6 +79,7 @@ func (c *leaseChannel) requests(out *outbox) (said []*wire.LeaseRequest) {
 
 func (c *leaseChannel) receive(out *outbox, reply *wire.LeaseReply) {
 	c.ranges.recall(reply.RecalledRanges)
+	c.reads.Learn(reply.Reads)
 	if !c.grantedOn(out) {
 		return
 	}
@@ -99,7 +102,7 @@ func (c *leaseChannel) renew() { c.cache.Renew(leaseclock.Now()) }
 // sparesPrimary reports whether a read should go to a follower, however far. A listing costs
 // as much as a hundred other reads, and only the primary can renew leases and run changes.
 func (c *leaseChannel) sparesPrimary(req *wire.Request) bool {
-	return req.GetReadDir() != nil && c.cache.PrimaryIsSlow(leaseclock.Now())
+	return req.IsSurvey() || req.GetReadDir() != nil && c.cache.PrimaryIsSlow(leaseclock.Now())
 }
 
 // awaitGrantor returns once the primary has answered all that the cache has said so far. It fails if the primary falls silent.

@@ -47,12 +47,14 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/client/leases"
+	"github.com/twinfs/twinfs/internal/client/reads"
 	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -90,6 +92,7 @@ type Router struct {
 	ranges     *rangeLeases
 	keeper     *sessionKeeper
 	questions  *lockQuestions
+	reads      *reads.Log
 	workers    *wait.Workers
 	relays     *relay.Pool
 }
@@ -132,7 +135,8 @@ func start(o Options, conns []*conn) *Router {
 	}
 
 	r.ranges = newRangeLeases(r.cache, &channel.grantor)
-	channel.cache, channel.ranges = r.cache, r.ranges
+	r.reads = reads.New(r.Do)
+	channel.cache, channel.ranges, channel.reads = r.cache, r.ranges, r.reads
 	r.leases = leases.New(leases.Config{
 		Scope: scope, Cache: r.cache, Log: o.Log, Do: r.Do, Query: d.query, Session: r.checkedSession,
 		Spawn: w.Spawn, HasRoom: d.backlog.hasRoom, Sites: r.Sites,
@@ -164,6 +168,7 @@ func start(o Options, conns []*conn) *Router {
 	w.Spawn(func(ctx context.Context) { r.ranges.reportEnds(ctx, d.start) })
 	w.Spawn(r.ranges.speakWhileSaving)
 	w.Spawn(r.questions.answer)
+	w.Spawn(r.reads.Run)
 	w.Spawn(func(ctx context.Context) { r.keeper.keepAlive(ctx, o.idleRenewal) })
 	return r
 }
@@ -172,12 +177,17 @@ func start(o Options, conns []*conn) *Router {
 func (r *Router) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
 	defer cancel()
+	var reporting sync.WaitGroup
+	if r.Writable() == nil {
+		reporting.Go(func() { r.reads.Flush(ctx) })
+	}
 	r.leases.Close(ctx) // what is left is logged
 	for _, ending := range r.ranges.sendEnds(ctx, r.Start) {
 		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
 	}
 	r.dispatcher.surrenderLease()
 	r.keeper.closeSession()
+	reporting.Wait()
 	r.dispatcher.close()
 	r.workers.Stop()
 	r.relays.Close()
@@ -397,6 +407,9 @@ func (r *Router) SendReceipt(receipt *wire.Receipt) {
 		}
 	})
 }
+
+// Reads returns the log of the client's reads.
+func (r *Router) Reads() *reads.Log { return r.reads }
 
 // RefusesStale reports whether a read fails where its answer would be flagged.
 func (r *Router) RefusesStale() bool { return r.reader.refuseStale }

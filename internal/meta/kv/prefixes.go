@@ -28,6 +28,7 @@ const (
 	MovedTable     Prefix = 'M' // the directories that have moved in a site's latest absence; see namespace/moved.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 	ArrivalTable   Prefix = 'A' // since when a past has been at its path, which may be out of date; see namespace/arrivals.go
+	ReadsTable     Prefix = 'R' // since when reads have been noted; see namespace/reads.go
 	ExposuresTable Prefix = 'E' // the first snapshot since which exposures have been counted; see namespace/exposure.go
 
 	// Package namespace/snapshots describes these.

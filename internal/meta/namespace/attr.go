@@ -167,7 +167,9 @@ func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
 		c.setMode(n, mode)
 		n.access = n.access.WithMode(n.mode)
 	}
-	n.atime = c.chooseTime(n.atime, change.Atime, change.AtimeNow)
+	if n.atime = c.chooseTime(n.atime, change.Atime, change.AtimeNow); change.Atime != nil || change.AtimeNow {
+		c.noteAtimeSet(n)
+	}
 	n.mtime = c.chooseTime(n.mtime, change.Mtime, change.MtimeNow)
 	return c.noteAttrs(n, change.Mtime != nil || change.MtimeNow)
 }

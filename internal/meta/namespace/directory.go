@@ -208,6 +208,9 @@ func (c *call) detach(p place, why ending) error {
 		return err
 	}
 	n.preserve(c.tx)
+	if why == moved {
+		c.carryReads(n, p.dir.ino)
+	}
 	if n.isDir() {
 		if err := c.carryFreezes(n, why); err != nil {
 			return err

@@ -181,7 +181,7 @@ var wrappers = []any{
 	&wire.Request_Delegate{}, &wire.Request_EndDelegation{},
 	&wire.Request_SnapshotQuery{}, &wire.Request_SnapshotDiff{}, &wire.Request_SnapshotChange{}, &wire.Request_SnapshotRestore{},
 	&wire.Request_Reserve{}, &wire.Request_EndHold{}, &wire.Request_TakeRanges{}, &wire.Request_EndRangeLeases{},
-	&wire.Request_FreezeChange{}, &wire.Request_FreezeSurvey{}, &wire.Request_FreezeQuery{},
+	&wire.Request_FreezeChange{}, &wire.Request_FreezeSurvey{}, &wire.Request_FreezeQuery{}, &wire.Request_AgeSurvey{},
 }
 
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {

@@ -216,7 +216,7 @@ func (c *call) guardFrozen(before kv.Reader, req *wire.Request) error {
 func (c *call) hasAltered(before kv.Reader, was *inode) bool {
 	var is inode
 	switch {
-	case !is.glance(c.r, was.ino), !sameAttrs(was, &is), was.contents != is.contents, was.atime != is.atime, was.mtime != is.mtime:
+	case !is.glance(c.r, was.ino), !sameAttrs(was, &is), was.contents != is.contents, was.atime != is.atime, is.reading.set && is.reading != was.reading, was.mtime != is.mtime:
 		return true
 	case was.isDir() && (was.links != is.links || was.parent != is.parent || !bytes.Equal(was.name, is.name)):
 		return true

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -38,6 +39,7 @@ type inode struct {
 	mode, uid, gid      uint32
 	links               uint32 // how many names it has; a directory has at most one
 	atime, mtime, ctime int64
+	reading             reading // see reads.go
 
 	// One of its names; for an orphan, its last.
 	parent uint64
@@ -103,6 +105,8 @@ const (
 	isForAnother
 	wasCommitted
 	hasFreezes
+	wasRead
+	hadAtimeSet
 	endOfFlags
 )
 
@@ -125,7 +129,7 @@ func (n *inode) encode() []byte {
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
 	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked) | flag(wasJoined, n.joined != 0)
 	flags |= flag(wasExposed, n.exposures != 0) | flag(isForAnother, n.forAnother) | flag(wasCommitted, n.committed && n.trashed())
-	flags |= flag(hasFreezes, len(n.freezes.listed) > 0)
+	flags |= flag(hasFreezes, len(n.freezes.listed) > 0) | flag(wasRead, n.reading.lastRead() != 0) | flag(hadAtimeSet, n.reading.set)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -171,6 +175,9 @@ func (n *inode) encode() []byte {
 	}
 	if flags&hasFreezes != 0 {
 		w = n.freezes.append(w)
+	}
+	if flags&(wasRead|hadAtimeSet) != 0 {
+		w = w.Int(n.reading.at - n.ctime)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -256,6 +263,9 @@ func (n *inode) decode(ino uint64, value []byte) error {
 	}
 	if flags&hasFreezes != 0 {
 		n.freezes = readFreezes(&r)
+	}
+	if flags&(wasRead|hadAtimeSet) != 0 {
+		n.reading = reading{n.ctime + r.Int(), flags&hadAtimeSet != 0}
 	}
 	switch n.kind() {
 	case typeFile:
@@ -397,7 +407,7 @@ func (a activity) times(dir *inode) (mtime, ctime int64) {
 func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, error) {
 	attr := &wire.Attr{
 		Ino: n.ino, Signature: c.signature(n.ino), Snapshot: c.snapshot.number(), Mode: n.mode, Uid: n.uid, Gid: n.gid,
-		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
+		Nlink: n.links, Rdev: n.rdev, Atime: c.atimeOf(n, cmp.Or(c.listedDir, n.parent)), Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation, Joined: n.joined,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
 	}

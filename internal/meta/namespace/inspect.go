@@ -40,7 +40,7 @@ func Inspect(r kv.Reader, ino uint64) (*File, error) {
 
 func (n *inode) asFile(version uint64) *File {
 	attr := &wire.Attr{
-		Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Nlink: n.links, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
+		Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Nlink: n.links, Atime: n.ownAtime(), Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Generation: n.contents.Generation,
 	}
 	bare := n.mode

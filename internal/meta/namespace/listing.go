@@ -37,7 +37,7 @@ func (c *call) readDir(op *wire.ReadDir) error {
 	if err := c.seeEntries(dir); err != nil {
 		return err
 	}
-	c.listsInScope = true
+	c.listsInScope, c.listedDir = true, dir.ino
 	if op.Stored {
 		return c.listStored(dir, op)
 	}

@@ -80,6 +80,7 @@ func Format(tx kv.Txn, now int64, mode uint32) {
 		return
 	}
 	gate.Record(tx)
+	BeginNotingReads(tx, 0)
 	root := inode{
 		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | mode, links: 1,
 		atime: now, mtime: now, ctime: now,
@@ -150,6 +151,9 @@ type call struct {
 	snapshot *snapshotReader // the same as r while a snapshot is being read, and otherwise nil
 
 	listsInScope bool // it lists a directory that the scopes allow it to read, and so all that is in it
+
+	listedDir uint64 // the directory that it lists, or zero
+	above     readsAbove
 
 	madeUnderHold uint64 // a held directory in which it gives a name
 
@@ -255,6 +259,8 @@ func (c *call) readAny(req *wire.Request) (err error) {
 		return c.snapshotDiff(op.SnapshotDiff)
 	case *wire.Request_FreezeSurvey:
 		return c.freezeSurvey(op.FreezeSurvey)
+	case *wire.Request_AgeSurvey:
+		return c.ageSurvey(op.AgeSurvey)
 	case *wire.Request_FreezeQuery:
 		return c.freezeQuery(op.FreezeQuery)
 	case *wire.Request_ListStores:

@@ -166,6 +166,8 @@ func (c *call) inScope(req *wire.Request) bool {
 	switch op := req.GetOp().(type) {
 	case *wire.Request_ListStores:
 		return true
+	case *wire.Request_AgeSurvey:
+		return op.AgeSurvey.GetOnlySince()
 	case *wire.Request_AccountQuery:
 		return op.AccountQuery.GetTable() == wire.AccountQuery_SELF
 	case *wire.Request_Lookup:

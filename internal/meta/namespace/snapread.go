@@ -212,6 +212,8 @@ func (c *call) answerForAnySnapshot(req *wire.Request) (done bool, _ error) {
 		return true, nil
 	case *wire.Request_HistoryQuery, *wire.Request_TrashQuery, *wire.Request_OpenVersion, *wire.Request_SnapshotDiff, *wire.Request_SnapshotQuery:
 		return true, wire.Errorf(wire.Invalid, "a snapshot has no history of its own; give a path outside %s", wire.SnapshotsDir)
+	case *wire.Request_AgeSurvey:
+		return true, wire.Errorf(wire.Invalid, "no reads are noted in a snapshot; give a path outside %s", wire.SnapshotsDir)
 	case *wire.Request_FreezeSurvey:
 		return true, errInSnapshot
 	}

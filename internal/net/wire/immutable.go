@@ -1,13 +1,14 @@
 package wire
 
-import "time"
-
 const (
-	// MaxSurveyParts bounds the parts in one FreezeSurvey.
+	// MaxSurveyParts bounds the parts in one FreezeSurvey or AgeSurvey.
 	MaxSurveyParts = 64
 	// ThawedKept is how long a thawed tree's snapshot stays, unless the thaw says otherwise, and MaxThawedKept the most that it may say.
-	ThawedKept, MaxThawedKept = 7 * 24 * time.Hour, 30 * 24 * time.Hour
+	ThawedKept, MaxThawedKept = 7 * day, 30 * day
 )
+
+// IsSurvey reports whether a request has a server go through part of a tree, which costs as much as several listings.
+func (r *Request) IsSurvey() bool { return r.GetFreezeSurvey() != nil || r.GetAgeSurvey() != nil }
 
 // Add takes another share into the proof.
 func (p *SurveyProof) Add(share *SurveyProof) {

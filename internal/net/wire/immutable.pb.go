@@ -199,9 +199,9 @@ func (x *FreezeSurvey) GetParts() [][]byte {
 
 type Surveyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         [][]byte               `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"` // what is left of those that were asked for
-	Proof         *SurveyProof           `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	Files         uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	Parts         [][]byte               `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`  // what is left of those that were asked for
+	Proof         *SurveyProof           `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`  // for a FreezeSurvey
+	Files         uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"` // that it has looked at
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

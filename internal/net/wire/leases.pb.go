@@ -252,6 +252,7 @@ type LeaseReply struct {
 	Revoked        bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`                                    // the client is to surrender
 	RecalledRanges []*RangeLeaseName      `protobuf:"bytes,7,rep,name=recalled_ranges,json=recalledRanges,proto3" json:"recalled_ranges,omitempty"` // to be ended, once what was buffered under them is saved
 	Given          []*GivenName           `protobuf:"bytes,8,rep,name=given,proto3" json:"given,omitempty"`
+	Reads          []*NotedRead           `protobuf:"bytes,90,rep,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -345,6 +346,13 @@ func (x *LeaseReply) GetRecalledRanges() []*RangeLeaseName {
 func (x *LeaseReply) GetGiven() []*GivenName {
 	if x != nil {
 		return x.Given
+	}
+	return nil
+}
+
+func (x *LeaseReply) GetReads() []*NotedRead {
+	if x != nil {
+		return x.Reads
 	}
 	return nil
 }
@@ -819,7 +827,7 @@ var File_leases_proto protoreflect.FileDescriptor
 
 const file_leases_proto_rawDesc = "" +
 	"\n" +
-	"\fleases.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x80\x01\n" +
+	"\fleases.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\vreads.proto\"\x80\x01\n" +
 	"\fDependencies\x12(\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04asOf\x12\x1a\n" +
 	"\bsubjects\x18\x02 \x03(\x06R\bsubjects\x12\x16\n" +
@@ -837,7 +845,7 @@ const file_leases_proto_rawDesc = "" +
 	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xc7\x02\n" +
+	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xf3\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x19\n" +
 	"\acrowded\x18\xfa\x01 \x01(\bR\acrowded\x12\x14\n" +
@@ -848,7 +856,8 @@ const file_leases_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x03R\x04term\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12B\n" +
 	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\x12*\n" +
-	"\x05given\x18\b \x03(\v2\x14.twinfs.v1.GivenNameR\x05given\"5\n" +
+	"\x05given\x18\b \x03(\v2\x14.twinfs.v1.GivenNameR\x05given\x12*\n" +
+	"\x05reads\x18Z \x03(\v2\x14.twinfs.v1.NotedReadR\x05reads\"5\n" +
 	"\tGivenName\x12\x14\n" +
 	"\x05watch\x18\x01 \x01(\x06R\x05watch\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\"9\n" +
@@ -910,6 +919,7 @@ var file_leases_proto_goTypes = []any{
 	(*Evict)(nil),           // 9: twinfs.v1.Evict
 	(*SlowHolder)(nil),      // 10: twinfs.v1.SlowHolder
 	(*Position)(nil),        // 11: twinfs.v1.Position
+	(*NotedRead)(nil),       // 12: twinfs.v1.NotedRead
 }
 var file_leases_proto_depIdxs = []int32{
 	11, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
@@ -918,11 +928,12 @@ var file_leases_proto_depIdxs = []int32{
 	5,  // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
 	7,  // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
 	4,  // 5: twinfs.v1.LeaseReply.given:type_name -> twinfs.v1.GivenName
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 6: twinfs.v1.LeaseReply.reads:type_name -> twinfs.v1.NotedRead
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_leases_proto_init() }
@@ -931,6 +942,7 @@ func file_leases_proto_init() {
 		return
 	}
 	file_types_proto_init()
+	file_reads_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

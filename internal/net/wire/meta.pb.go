@@ -749,6 +749,7 @@ type Request struct {
 	//	*Request_SnapshotDiff
 	//	*Request_FreezeSurvey
 	//	*Request_FreezeQuery
+	//	*Request_AgeSurvey
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_TakeInodes
@@ -781,6 +782,7 @@ type Request struct {
 	//	*Request_ForceSingleSite
 	//	*Request_FinishUpgrade
 	//	*Request_AskHolder
+	//	*Request_NoteReads
 	//	*Request_GetStatus
 	//	*Request_Promote
 	//	*Request_AnswerHolder
@@ -1135,6 +1137,15 @@ func (x *Request) GetFreezeQuery() *FreezeQuery {
 	return nil
 }
 
+func (x *Request) GetAgeSurvey() *AgeSurvey {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AgeSurvey); ok {
+			return x.AgeSurvey
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -1423,6 +1434,15 @@ func (x *Request) GetAskHolder() *AskHolder {
 	return nil
 }
 
+func (x *Request) GetNoteReads() *NoteReads {
+	if x != nil {
+		if x, ok := x.Op.(*Request_NoteReads); ok {
+			return x.NoteReads
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetStatus() *GetStatus {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetStatus); ok {
@@ -1546,6 +1566,10 @@ type Request_FreezeSurvey struct {
 
 type Request_FreezeQuery struct {
 	FreezeQuery *FreezeQuery `protobuf:"bytes,92,opt,name=freeze_query,json=freezeQuery,proto3,oneof"`
+}
+
+type Request_AgeSurvey struct {
+	AgeSurvey *AgeSurvey `protobuf:"bytes,94,opt,name=age_survey,json=ageSurvey,proto3,oneof"`
 }
 
 type Request_OpenSession struct {
@@ -1678,6 +1702,10 @@ type Request_AskHolder struct {
 	AskHolder *AskHolder `protobuf:"bytes,77,opt,name=ask_holder,json=askHolder,proto3,oneof"`
 }
 
+type Request_NoteReads struct {
+	NoteReads *NoteReads `protobuf:"bytes,95,opt,name=note_reads,json=noteReads,proto3,oneof"`
+}
+
 type Request_GetStatus struct {
 	// For the very server that is asked, whatever its role.
 	GetStatus *GetStatus `protobuf:"bytes,80,opt,name=get_status,json=getStatus,proto3,oneof"`
@@ -1736,6 +1764,8 @@ func (*Request_SnapshotDiff) isRequest_Op() {}
 func (*Request_FreezeSurvey) isRequest_Op() {}
 
 func (*Request_FreezeQuery) isRequest_Op() {}
+
+func (*Request_AgeSurvey) isRequest_Op() {}
 
 func (*Request_OpenSession) isRequest_Op() {}
 
@@ -1800,6 +1830,8 @@ func (*Request_ForceSingleSite) isRequest_Op() {}
 func (*Request_FinishUpgrade) isRequest_Op() {}
 
 func (*Request_AskHolder) isRequest_Op() {}
+
+func (*Request_NoteReads) isRequest_Op() {}
 
 func (*Request_GetStatus) isRequest_Op() {}
 
@@ -2003,6 +2035,7 @@ type Reply struct {
 	Restored     *Restored              `protobuf:"bytes,242,opt,name=restored,proto3" json:"restored,omitempty"`
 	Surveyed     *Surveyed              `protobuf:"bytes,91,opt,name=surveyed,proto3" json:"surveyed,omitempty"`
 	Freezes      []*Freeze              `protobuf:"bytes,92,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	Ages         *Ages                  `protobuf:"bytes,93,opt,name=ages,proto3" json:"ages,omitempty"`
 	Status       *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	// Other subjects on which the answer may rest instead, which leave out the rest of a directory's entries.
@@ -2276,6 +2309,13 @@ func (x *Reply) GetSurveyed() *Surveyed {
 func (x *Reply) GetFreezes() []*Freeze {
 	if x != nil {
 		return x.Freezes
+	}
+	return nil
+}
+
+func (x *Reply) GetAges() *Ages {
+	if x != nil {
+		return x.Ages
 	}
 	return nil
 }
@@ -6012,7 +6052,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\x1a\x0fimmutable.proto\"\xda\x02\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\x1a\x0fimmutable.proto\x1a\vreads.proto\"\xda\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -6065,7 +6105,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05Saves\x12\t\n" +
 	"\x05TAKEN\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +
-	"\aREFUSED\x10\x02J\x04\b3\x104\"\xeb\x1d\n" +
+	"\aREFUSED\x10\x02J\x04\b3\x104\"\xd9\x1e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -6111,7 +6151,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x0esnapshot_query\x18\xf0\x01 \x01(\v2\x18.twinfs.v1.SnapshotQueryH\x00R\rsnapshotQuery\x12?\n" +
 	"\rsnapshot_diff\x18\xf1\x01 \x01(\v2\x17.twinfs.v1.SnapshotDiffH\x00R\fsnapshotDiff\x12>\n" +
 	"\rfreeze_survey\x18[ \x01(\v2\x17.twinfs.v1.FreezeSurveyH\x00R\ffreezeSurvey\x12;\n" +
-	"\ffreeze_query\x18\\ \x01(\v2\x16.twinfs.v1.FreezeQueryH\x00R\vfreezeQuery\x12;\n" +
+	"\ffreeze_query\x18\\ \x01(\v2\x16.twinfs.v1.FreezeQueryH\x00R\vfreezeQuery\x125\n" +
+	"\n" +
+	"age_survey\x18^ \x01(\v2\x14.twinfs.v1.AgeSurveyH\x00R\tageSurvey\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
 	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
@@ -6152,6 +6194,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"ask_holder\x18M \x01(\v2\x14.twinfs.v1.AskHolderH\x00R\taskHolder\x125\n" +
 	"\n" +
+	"note_reads\x18_ \x01(\v2\x14.twinfs.v1.NoteReadsH\x00R\tnoteReads\x125\n" +
+	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
 	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolder\x12?\n" +
@@ -6172,7 +6216,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\x83\x10\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xa8\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -6210,7 +6254,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vdifferences\x18\xf1\x01 \x01(\v2\x19.twinfs.v1.DifferencePageR\vdifferences\x120\n" +
 	"\brestored\x18\xf2\x01 \x01(\v2\x13.twinfs.v1.RestoredR\brestored\x12/\n" +
 	"\bsurveyed\x18[ \x01(\v2\x13.twinfs.v1.SurveyedR\bsurveyed\x12+\n" +
-	"\afreezes\x18\\ \x03(\v2\x11.twinfs.v1.FreezeR\afreezes\x12)\n" +
+	"\afreezes\x18\\ \x03(\v2\x11.twinfs.v1.FreezeR\afreezes\x12#\n" +
+	"\x04ages\x18] \x01(\v2\x0f.twinfs.v1.AgesR\x04ages\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12H\n" +
 	"\x13narrow_dependencies\x18Z \x01(\v2\x17.twinfs.v1.DependenciesR\x12narrowDependencies\x12:\n" +
@@ -6649,47 +6694,50 @@ var file_meta_proto_goTypes = []any{
 	(*SnapshotDiff)(nil),     // 78: twinfs.v1.SnapshotDiff
 	(*FreezeSurvey)(nil),     // 79: twinfs.v1.FreezeSurvey
 	(*FreezeQuery)(nil),      // 80: twinfs.v1.FreezeQuery
-	(*AccountChange)(nil),    // 81: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),      // 82: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),      // 83: twinfs.v1.TrashChange
-	(*VersionChange)(nil),    // 84: twinfs.v1.VersionChange
-	(*Delegate)(nil),         // 85: twinfs.v1.Delegate
-	(*EndDelegation)(nil),    // 86: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),        // 87: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),   // 88: twinfs.v1.AbortMultipart
-	(*SnapshotChange)(nil),   // 89: twinfs.v1.SnapshotChange
-	(*SnapshotRestore)(nil),  // 90: twinfs.v1.SnapshotRestore
-	(*FreezeChange)(nil),     // 91: twinfs.v1.FreezeChange
-	(*Upkeep)(nil),           // 92: twinfs.v1.Upkeep
-	(*Ref)(nil),              // 93: twinfs.v1.Ref
-	(*Failure)(nil),          // 94: twinfs.v1.Failure
-	(*Attr)(nil),             // 95: twinfs.v1.Attr
-	(*Layout)(nil),           // 96: twinfs.v1.Layout
-	(*Grant)(nil),            // 97: twinfs.v1.Grant
-	(*StoreInfo)(nil),        // 98: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),     // 99: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),      // 100: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),        // 101: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),        // 102: twinfs.v1.TrashPage
-	(*AccessKey)(nil),        // 103: twinfs.v1.AccessKey
-	(*Multipart)(nil),        // 104: twinfs.v1.Multipart
-	(*HistoryPage)(nil),      // 105: twinfs.v1.HistoryPage
-	(*ProjectSnapshots)(nil), // 106: twinfs.v1.ProjectSnapshots
-	(*DifferencePage)(nil),   // 107: twinfs.v1.DifferencePage
-	(*Restored)(nil),         // 108: twinfs.v1.Restored
-	(*Surveyed)(nil),         // 109: twinfs.v1.Surveyed
-	(*Freeze)(nil),           // 110: twinfs.v1.Freeze
-	(*Status)(nil),           // 111: twinfs.v1.Status
-	(*Dependencies)(nil),     // 112: twinfs.v1.Dependencies
-	(*Delegation)(nil),       // 113: twinfs.v1.Delegation
-	(*StoredEntry)(nil),      // 114: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),     // 115: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),       // 116: twinfs.v1.LostChange
-	(*SnapshotCopy)(nil),     // 117: twinfs.v1.SnapshotCopy
-	(*Digest)(nil),           // 118: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 119: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 120: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 121: twinfs.v1.BlobID
+	(*AgeSurvey)(nil),        // 81: twinfs.v1.AgeSurvey
+	(*AccountChange)(nil),    // 82: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 83: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 84: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 85: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 86: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 87: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 88: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 89: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 90: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 91: twinfs.v1.SnapshotRestore
+	(*FreezeChange)(nil),     // 92: twinfs.v1.FreezeChange
+	(*Upkeep)(nil),           // 93: twinfs.v1.Upkeep
+	(*NoteReads)(nil),        // 94: twinfs.v1.NoteReads
+	(*Ref)(nil),              // 95: twinfs.v1.Ref
+	(*Failure)(nil),          // 96: twinfs.v1.Failure
+	(*Attr)(nil),             // 97: twinfs.v1.Attr
+	(*Layout)(nil),           // 98: twinfs.v1.Layout
+	(*Grant)(nil),            // 99: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 100: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 101: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 102: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 103: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 104: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 105: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 106: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 107: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 108: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 109: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 110: twinfs.v1.Restored
+	(*Surveyed)(nil),         // 111: twinfs.v1.Surveyed
+	(*Freeze)(nil),           // 112: twinfs.v1.Freeze
+	(*Ages)(nil),             // 113: twinfs.v1.Ages
+	(*Status)(nil),           // 114: twinfs.v1.Status
+	(*Dependencies)(nil),     // 115: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 116: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 117: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 118: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 119: twinfs.v1.LostChange
+	(*SnapshotCopy)(nil),     // 120: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 121: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 122: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 123: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 124: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	8,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -6729,150 +6777,153 @@ var file_meta_proto_depIdxs = []int32{
 	78,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
 	79,  // 35: twinfs.v1.Request.freeze_survey:type_name -> twinfs.v1.FreezeSurvey
 	80,  // 36: twinfs.v1.Request.freeze_query:type_name -> twinfs.v1.FreezeQuery
-	25,  // 37: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	27,  // 38: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	26,  // 39: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	34,  // 40: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	37,  // 41: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	39,  // 42: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	40,  // 43: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	43,  // 44: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	45,  // 45: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	46,  // 46: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	53,  // 47: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	81,  // 48: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	82,  // 49: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	83,  // 50: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	84,  // 51: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	36,  // 52: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	35,  // 53: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	85,  // 54: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	86,  // 55: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	47,  // 56: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	48,  // 57: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	87,  // 58: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	88,  // 59: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	89,  // 60: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
-	90,  // 61: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
-	91,  // 62: twinfs.v1.Request.freeze_change:type_name -> twinfs.v1.FreezeChange
-	28,  // 63: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	92,  // 64: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	57,  // 65: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	59,  // 66: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	58,  // 67: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	54,  // 68: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	60,  // 69: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	61,  // 70: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	56,  // 71: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	9,   // 72: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	93,  // 73: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	94,  // 74: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	95,  // 75: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	96,  // 76: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	97,  // 77: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	19,  // 78: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	51,  // 79: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	98,  // 80: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	99,  // 81: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	100, // 82: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	101, // 83: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	102, // 84: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	103, // 85: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	104, // 86: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	105, // 87: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	106, // 88: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
-	107, // 89: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
-	108, // 90: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
-	109, // 91: twinfs.v1.Reply.surveyed:type_name -> twinfs.v1.Surveyed
-	110, // 92: twinfs.v1.Reply.freezes:type_name -> twinfs.v1.Freeze
-	111, // 93: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	112, // 94: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	112, // 95: twinfs.v1.Reply.narrow_dependencies:type_name -> twinfs.v1.Dependencies
-	65,  // 96: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	14,  // 97: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	113, // 98: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	86,  // 99: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	114, // 100: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	13,  // 101: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	115, // 102: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	93,  // 103: twinfs.v1.Watching.parent:type_name -> twinfs.v1.Ref
-	19,  // 104: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	19,  // 105: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	112, // 106: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	93,  // 107: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	93,  // 108: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	93,  // 109: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	41,  // 110: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	93,  // 111: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	97,  // 112: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	95,  // 113: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	96,  // 114: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	97,  // 115: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	93,  // 116: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	93,  // 117: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	97,  // 118: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	93,  // 119: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	93,  // 120: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	33,  // 121: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	116, // 122: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	33,  // 123: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	93,  // 124: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	46,  // 125: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	2,   // 126: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	117, // 127: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	41,  // 128: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	45,  // 129: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	118, // 130: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	93,  // 131: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	93,  // 132: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	93,  // 133: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	93,  // 134: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	38,  // 135: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	62,  // 136: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	34,  // 137: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	93,  // 138: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	93,  // 139: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	93,  // 140: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	63,  // 141: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	93,  // 142: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	41,  // 143: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	44,  // 144: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	42,  // 145: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	118, // 146: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	93,  // 147: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	42,  // 148: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	93,  // 149: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	97,  // 150: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	49,  // 151: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	50,  // 152: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	41,  // 153: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	119, // 154: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	93,  // 155: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	97,  // 156: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	119, // 157: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	120, // 158: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	121, // 159: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66,  // 160: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	3,   // 161: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	4,   // 162: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	93,  // 163: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	51,  // 164: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	93,  // 165: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	51,  // 166: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	97,  // 167: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	97,  // 168: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	55,  // 169: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
-	5,   // 170: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	31,  // 171: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	29,  // 172: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
-	6,   // 173: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	32,  // 174: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	30,  // 175: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
-	173, // [173:176] is the sub-list for method output_type
-	170, // [170:173] is the sub-list for method input_type
-	170, // [170:170] is the sub-list for extension type_name
-	170, // [170:170] is the sub-list for extension extendee
-	0,   // [0:170] is the sub-list for field type_name
+	81,  // 37: twinfs.v1.Request.age_survey:type_name -> twinfs.v1.AgeSurvey
+	25,  // 38: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	27,  // 39: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	26,  // 40: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	34,  // 41: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	37,  // 42: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	39,  // 43: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	40,  // 44: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	43,  // 45: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	45,  // 46: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	46,  // 47: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	53,  // 48: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	82,  // 49: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	83,  // 50: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	84,  // 51: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	85,  // 52: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	36,  // 53: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	35,  // 54: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	86,  // 55: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	87,  // 56: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	47,  // 57: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	48,  // 58: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	88,  // 59: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	89,  // 60: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	90,  // 61: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	91,  // 62: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	92,  // 63: twinfs.v1.Request.freeze_change:type_name -> twinfs.v1.FreezeChange
+	28,  // 64: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	93,  // 65: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	57,  // 66: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	59,  // 67: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	58,  // 68: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	54,  // 69: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	94,  // 70: twinfs.v1.Request.note_reads:type_name -> twinfs.v1.NoteReads
+	60,  // 71: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	61,  // 72: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	56,  // 73: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	9,   // 74: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	95,  // 75: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	96,  // 76: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	97,  // 77: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	98,  // 78: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	99,  // 79: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	19,  // 80: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	51,  // 81: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	100, // 82: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	101, // 83: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	102, // 84: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	103, // 85: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	104, // 86: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	105, // 87: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	106, // 88: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	107, // 89: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	108, // 90: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	109, // 91: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	110, // 92: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	111, // 93: twinfs.v1.Reply.surveyed:type_name -> twinfs.v1.Surveyed
+	112, // 94: twinfs.v1.Reply.freezes:type_name -> twinfs.v1.Freeze
+	113, // 95: twinfs.v1.Reply.ages:type_name -> twinfs.v1.Ages
+	114, // 96: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	115, // 97: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	115, // 98: twinfs.v1.Reply.narrow_dependencies:type_name -> twinfs.v1.Dependencies
+	65,  // 99: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	14,  // 100: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	116, // 101: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	87,  // 102: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	117, // 103: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	13,  // 104: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	118, // 105: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	95,  // 106: twinfs.v1.Watching.parent:type_name -> twinfs.v1.Ref
+	19,  // 107: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	19,  // 108: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	115, // 109: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	95,  // 110: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	95,  // 111: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	95,  // 112: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	41,  // 113: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	95,  // 114: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	99,  // 115: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	97,  // 116: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	98,  // 117: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	99,  // 118: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	95,  // 119: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	95,  // 120: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	99,  // 121: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	95,  // 122: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	95,  // 123: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	33,  // 124: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	119, // 125: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	33,  // 126: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	95,  // 127: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 128: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 129: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	120, // 130: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 131: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 132: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	121, // 133: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	95,  // 134: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	95,  // 135: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	95,  // 136: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	95,  // 137: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 138: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 139: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 140: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	95,  // 141: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	95,  // 142: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	95,  // 143: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 144: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	95,  // 145: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 146: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 147: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 148: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	121, // 149: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	95,  // 150: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 151: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	95,  // 152: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	99,  // 153: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 154: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 155: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 156: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	122, // 157: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	95,  // 158: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	99,  // 159: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	122, // 160: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	123, // 161: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	124, // 162: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 163: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 164: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 165: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	95,  // 166: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 167: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	95,  // 168: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 169: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	99,  // 170: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	99,  // 171: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 172: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 173: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	31,  // 174: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 175: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 176: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 177: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 178: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	176, // [176:179] is the sub-list for method output_type
+	173, // [173:176] is the sub-list for method input_type
+	173, // [173:173] is the sub-list for extension type_name
+	173, // [173:173] is the sub-list for extension extendee
+	0,   // [0:173] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6891,6 +6942,7 @@ func file_meta_proto_init() {
 	file_s3_proto_init()
 	file_snapshots_proto_init()
 	file_immutable_proto_init()
+	file_reads_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Lookup)(nil),
 		(*Request_GetAttr)(nil),
@@ -6913,6 +6965,7 @@ func file_meta_proto_init() {
 		(*Request_SnapshotDiff)(nil),
 		(*Request_FreezeSurvey)(nil),
 		(*Request_FreezeQuery)(nil),
+		(*Request_AgeSurvey)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_TakeInodes)(nil),
@@ -6945,6 +6998,7 @@ func file_meta_proto_init() {
 		(*Request_ForceSingleSite)(nil),
 		(*Request_FinishUpgrade)(nil),
 		(*Request_AskHolder)(nil),
+		(*Request_NoteReads)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 		(*Request_AnswerHolder)(nil),

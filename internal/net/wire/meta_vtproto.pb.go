@@ -388,6 +388,15 @@ func (m *Request_FreezeQuery) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AgeSurvey) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AgeSurvey)(nil)
+	}
+	r := new(Request_AgeSurvey)
+	r.AgeSurvey = m.AgeSurvey.CloneVT()
+	return r
+}
+
 func (m *Request_OpenSession) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_OpenSession)(nil)
@@ -676,6 +685,15 @@ func (m *Request_AskHolder) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_NoteReads) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_NoteReads)(nil)
+	}
+	r := new(Request_NoteReads)
+	r.NoteReads = m.NoteReads.CloneVT()
+	return r
+}
+
 func (m *Request_GetStatus) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_GetStatus)(nil)
@@ -804,6 +822,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Differences = m.Differences.CloneVT()
 	r.Restored = m.Restored.CloneVT()
 	r.Surveyed = m.Surveyed.CloneVT()
+	r.Ages = m.Ages.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
 	r.NarrowDependencies = m.NarrowDependencies.CloneVT()
@@ -3440,6 +3459,56 @@ func (this *Request_FreezeChange) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_AgeSurvey) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_AgeSurvey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AgeSurvey, that.AgeSurvey; p != q {
+		if p == nil {
+			p = &AgeSurvey{}
+		}
+		if q == nil {
+			q = &AgeSurvey{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_NoteReads) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_NoteReads)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.NoteReads, that.NoteReads; p != q {
+		if p == nil {
+			p = &NoteReads{}
+		}
+		if q == nil {
+			q = &NoteReads{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_EndHold) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_EndHold)
 	if !ok {
@@ -4095,6 +4164,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 				return false
 			}
 		}
+	}
+	if !this.Ages.EqualVT(that.Ages) {
+		return false
 	}
 	if !this.Dependencies.EqualVT(that.Dependencies) {
 		return false
@@ -7581,6 +7653,60 @@ func (m *Request_FreezeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AgeSurvey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AgeSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AgeSurvey != nil {
+		size, err := m.AgeSurvey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_NoteReads) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_NoteReads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NoteReads != nil {
+		size, err := m.NoteReads.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_EndHold) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -8499,6 +8625,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Ages != nil {
+		size, err := m.Ages.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.Freezes) > 0 {
 		for iNdEx := len(m.Freezes) - 1; iNdEx >= 0; iNdEx-- {
@@ -13096,6 +13234,34 @@ func (m *Request_FreezeChange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AgeSurvey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AgeSurvey != nil {
+		l = m.AgeSurvey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_NoteReads) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NoteReads != nil {
+		l = m.NoteReads.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_EndHold) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -13520,6 +13686,10 @@ func (m *Reply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ages != nil {
+		l = m.Ages.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Dependencies != nil {
 		l = m.Dependencies.SizeVT()
@@ -17891,6 +18061,88 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_FreezeChange{FreezeChange: v}
 			}
 			iNdEx = postIndex
+		case 94:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeSurvey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_AgeSurvey); ok {
+				if err := oneof.AgeSurvey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AgeSurvey{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_AgeSurvey{AgeSurvey: v}
+			}
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteReads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_NoteReads); ok {
+				if err := oneof.NoteReads.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NoteReads{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_NoteReads{NoteReads: v}
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ToCache", wireType)
@@ -20181,6 +20433,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Freezes = append(m.Freezes, &Freeze{})
 			if err := m.Freezes[len(m.Freezes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 93:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ages == nil {
+				m.Ages = &Ages{}
+			}
+			if err := m.Ages.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

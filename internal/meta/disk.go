@@ -16,7 +16,9 @@ import (
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // reserveBytes of free disk let Pebble flush and compact while files are deleted.
@@ -86,7 +88,14 @@ func badSector(holder *voter.Process, failure error) bool {
 // watchedJournal is the database as the replica sees it, with what the probe knows of its disk.
 type watchedJournal struct {
 	*metadb.DB
-	disk *diskhealth.Monitor
+	disk  *diskhealth.Monitor
+	trail *leases.Trail
+}
+
+// Append implements replication.Journal.
+func (j watchedJournal) Append(records []*wire.Record) {
+	j.DB.Append(records)
+	j.trail.Note(records)
 }
 
 // DiskStalled implements replication.Journal.

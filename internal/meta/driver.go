@@ -181,11 +181,11 @@ func (d *driver) Begin(epoch uint64) (sites wire.Sites, err error) {
 }
 
 // Propose implements primary.Replica.
-func (d *driver) Propose(epoch uint64, changes []byte) (seq uint64, at time.Duration, err error) {
+func (d *driver) Propose(epoch uint64, changes []byte, touched []uint64) (seq uint64, at time.Duration, err error) {
 	err = wire.WrongServer
 	d.step(func(r *replication.Replica, now time.Duration) {
 		at, err = now, wire.Deposed // which stands if the step is abandoned half way
-		seq, err = r.Propose(now, epoch, changes)
+		seq, err = r.Propose(now, epoch, changes, touched...)
 	})
 	return seq, at, err
 }

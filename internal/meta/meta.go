@@ -42,6 +42,7 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/meta/rules"
@@ -180,10 +181,10 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 // startReplica joins the replication protocol, which may come to make this server primary.
 func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position, limits primary.Limits) error {
-	holder, keepers := s.holder, s.newKeepers()
+	holder, keepers, trail := s.holder, s.newKeepers(), leases.NewTrail()
 	s.driver.startPrimary = func(epoch uint64) *primary.Primary {
 		p := primary.New(s.tasks.ctx, epoch, primary.Config{
-			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: holder.Dialer,
+			Replica: s.driver, DB: s.database, Trail: trail, Rules: s.rules, Limits: limits, Dialer: holder.Dialer,
 			Tuning: s.grid.Tuning, Log: holder.Log, Spawn: s.tasks.Go, Fail: s.tasks.fail,
 		})
 		s.tasks.Go(p.Run)
@@ -202,7 +203,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	c.Withheld = s.withheld.Share
 	c.Overloaded, c.OutOfRoom, c.Backup = s.load.overloaded, holder.OutOfRoom, restored
 	c.Flagged = func() bool { return s.driver.flagged.Swap(false) }
-	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
+	r, err := replication.New(c, watchedJournal{s.database, holder.Disk, trail}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)
 	}

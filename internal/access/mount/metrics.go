@@ -103,6 +103,7 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Counter("twinfs_mount_metadata_hits_total", "Questions about names and attributes that were answered from the cache.", float64(cached.Hits))
 	sheet.Counter("twinfs_mount_metadata_misses_total", "Questions about names and attributes that went to a server.", float64(cached.Misses))
 	sheet.Counter("twinfs_mount_recalls_total", "Callbacks that the primary has recalled.", float64(cached.Recalls))
+	sheet.Counter("twinfs_mount_callbacks_resumed_total", "Callbacks that have outlived a failover, so that their answers were not fetched again.", float64(cached.Resumed))
 	sheet.Gauge("twinfs_mount_metadata_bytes", "The size of the cached answers.", float64(cached.Bytes))
 	sheet.Gauge("twinfs_mount_callbacks", "Subjects that the primary is to recall before they change.", float64(cached.Callbacks))
 	sheet.Counter("twinfs_mount_overtaken_total", "Uploads and reads that were late at one store, and were finished by another.", float64(w.engine.Overtaken()))

@@ -22,13 +22,15 @@ type Result struct {
 	// Reply is what a server would have answered at some instant since the read began, or nil if the
 	// cache cannot tell. It must not be changed.
 	Reply *wire.Reply
-	// Await is set if the answer is here, and lacks only a renewal or a verdict from a primary that is slow.
+	// Await is set if the answer is here, and lacks only a renewal or a verdict from a primary that is slow or new.
 	// The caller should wait for the primary and try again. To ask a server would feed an overload:
 	//
 	//  1. A crowd keeps the primary busy, so renewals and verdicts come late.
 	//  2. Each client fetches again the answers that it already has.
 	//  3. The primary is busier still, and the caches never fill.
 	Await bool
+	// Suspended is set if the answer may be here, and the next primary could tell.
+	Suspended bool
 	// Listing, if set, is worth fetching in the background, and is to be given to Fill like any answer.
 	Listing *wire.Request
 }
@@ -51,7 +53,11 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 		c.stats.Hits++
 		return Result{Reply: reply, Listing: listing}
 	}
-	return Result{Await: !c.lease.refused && (reply != nil && c.lease.slow(now) || c.verdictIsLate(now, k)), Listing: listing}
+	resuming := reply == nil && c.resumeFully()
+	if resuming && !c.hasPrimary() {
+		return Result{Suspended: true}
+	}
+	return Result{Await: !c.lease.refused && (resuming || reply != nil && c.lease.slow(now) || c.verdictIsLate(now, k)), Listing: listing}
 }
 
 // verdictIsLate reports whether the very answer that is wanted has long been waiting for its callbacks.
@@ -61,6 +67,8 @@ func (c *Cache) verdictIsLate(now time.Time, k key) bool {
 }
 
 func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
+	clear(c.resuming)
+	c.resuming = c.resuming[:0]
 	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
 		if it := c.items[key{who, k.question, k.inode, k.detail}]; c.usable(it) {
 			return it.repeat(now, req)

@@ -11,6 +11,7 @@
 //     granted and none has been given up.
 //   - A callback that has been given up never comes back. Another on the same subject is
 //     another object, so an answer that a recall has overtaken cannot be reused.
+//   - A suspended callback is no callback. It only says up to which record its subject was known (suspend.go).
 //   - An answer relies on a callback only if it is no older than what that was granted on.
 //   - The client's own changes need no care: the primary recalls its callbacks like anyone's.
 //     Releasing them first, as Changing does, only saves time.
@@ -52,12 +53,15 @@ type Cache struct {
 	hand   *list.Element         // the next of those that sweep looks at, or nil
 	stats  Stats
 
+	resuming []*item // that the present read has looked at, and that are not wholly checked
+
 	recurring map[key]int // how often questions about contested directories have been put to servers
 }
 
 // Stats are a cache's figures.
 type Stats struct {
 	Hits, Misses, Recalls uint64
+	Resumed               uint64 // callbacks that have outlived a primary
 	Bytes                 int64
 	Callbacks             int
 }
@@ -70,19 +74,27 @@ func New(o Options) *Cache {
 	return c
 }
 
-func (c *Cache) clear() {
+// hasPrimary reports whether there is one to ask for callbacks.
+func (c *Cache) hasPrimary() bool { return c.epoch != 0 && !c.lease.closed }
+
+func (c *Cache) endCallbacks() {
 	for _, cb := range c.bySubject {
 		cb.end()
 	}
 	c.lease = lease{last: c.lease.last}
 	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, claimed: c.claimed, owed: map[wire.Subject]bool{},
 		bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
-	c.items, c.inodes, c.pages = map[key]*item{}, map[inode][]mention{}, map[directory][]*item{}
-	c.order.Init()
-	c.hand, c.outbox, c.stats.Bytes = nil, nil, 0
+	c.outbox = nil
 }
 
-// Reset forgets everything, and from now on deals with the primary of an epoch, or with
+func (c *Cache) clear() {
+	c.endCallbacks()
+	c.items, c.inodes, c.pages = map[key]*item{}, map[inode][]mention{}, map[directory][]*item{}
+	c.order.Init()
+	c.hand, c.stats.Bytes = nil, 0
+}
+
+// Reset suspends everything, and from now on deals with the primary of an epoch, or with
 // none if that is zero. It returns the last word for the primary before, if one is needed.
 func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	c.mu.Lock()
@@ -90,8 +102,10 @@ func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	if c.lease.everAsked || len(c.bySubject) > 0 || c.outbox.GetSurrender() {
 		surrender = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true}
 	}
-	c.clear()
-	c.epoch = epoch
+	c.suspend()
+	if c.epoch = epoch; epoch != 0 {
+		c.dropSuspended(epoch) // which only a later primary would check
+	}
 	for _, s := range slices.Sorted(maps.Keys(c.claimed)) {
 		if s.Drains() && epoch != 0 { // the next primary is to wait for what has been answered
 			c.owed[s], c.say().Unfinished = true, append(c.say().Unfinished, uint64(s))
@@ -147,8 +161,12 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	if reply.Revoked {
 		// A surrender does not answer the recall of an account.
 		owed, unsent := c.owed, c.say()
-		c.clear()
-		c.owed = owed
+		if reply.GetClosed() {
+			c.suspend()
+		} else {
+			c.clear()
+		}
+		c.owed, c.lease.closed = owed, reply.GetClosed()
 		c.outbox = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true, Released: unsent.Released, Unfinished: unsent.Unfinished, Finished: unsent.Finished}
 	}
 }

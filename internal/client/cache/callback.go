@@ -15,11 +15,12 @@ const (
 	maxUnsettled = 1 << 14
 )
 
-// callbackState only ever moves to the right: asked, granted, gone.
+// callbackState only ever moves to the right: suspended, asked, granted, gone.
 type callbackState int
 
 const (
-	asked callbackState = iota
+	suspended callbackState = iota - 1
+	asked
 	granted
 	gone // refused, recalled or released
 )
@@ -28,7 +29,8 @@ type callback struct {
 	subject wire.Subject
 	asOf    uint64 // the record since which the subject has not changed, once it is granted
 	state   callbackState
-	users   int // items and claims; it is released with the last
+	since   *wire.Heard // nil unless it began as suspended
+	users   int         // items and claims; it is released with the last
 	claims  map[*Claim]bool
 
 	misses map[uint64]int // by directory: look-ups that a listing would have spared
@@ -81,9 +83,10 @@ func (c *Cache) backOff(now time.Time, s wire.Subject) {
 // rely returns the callbacks for an answer's common subjects, and those that can be had for
 // the rest. It asks for any that are new. If the answer cannot be cached it returns none.
 func (c *Cache) rely(now time.Time, d *wire.Dependencies) (common []*callback, rest map[wire.Subject]*callback) {
-	if c.epoch == 0 || d.GetAsOf().GetEpoch() != c.epoch || d.Common == 0 || int(d.Common) > len(d.Subjects) {
+	if !c.hasPrimary() || d.GetAsOf().GetEpoch() != c.epoch || d.Common == 0 || int(d.Common) > len(d.Subjects) {
 		return nil, nil
 	}
+	c.askAgain(d, false)
 	// A callback that was granted on a later record says nothing of what came before that.
 	tooNew := func(s wire.Subject) bool { return c.bySubject[s] != nil && c.bySubject[s].asOf > d.AsOf.Seq }
 	for _, s := range d.Subjects[:d.Common] {
@@ -112,20 +115,32 @@ func (c *Cache) rely(now time.Time, d *wire.Dependencies) (common []*callback, r
 			rest[s] = cb
 		}
 	}
+	c.ask(wanted, &wire.CallbackRequest{On: d})
+	return common, rest
+}
+
+func (c *Cache) ask(wanted []*callback, req *wire.CallbackRequest) {
 	if len(wanted) > 0 {
 		c.lastAsked++
-		c.asked[c.lastAsked] = wanted
-		c.say().Wanted = append(c.say().Wanted, &wire.CallbackRequest{Id: c.lastAsked, On: d})
+		req.Id, c.asked[c.lastAsked] = c.lastAsked, wanted
+		c.say().Wanted = append(c.say().Wanted, req)
 	}
-	return common, rest
 }
 
 func (c *Cache) settle(now time.Time, verdict *wire.CallbackReply) {
 	slices.Sort(verdict.Refused)
+	if wanted := c.asked[verdict.GetId()]; len(wanted) > 0 && wanted[0].since != nil && !verdict.GetChecked() {
+		c.dropSuspended(0)
+	}
 	for _, cb := range c.asked[verdict.Id] {
 		_, refused := slices.BinarySearch(verdict.Refused, uint64(cb.subject))
 		switch {
 		case cb.state == gone:
+		case cb.since != nil && (refused || !verdict.GetChecked()):
+			c.drop(cb) // it may have been quiet for long by now
+		case cb.since != nil:
+			cb.state = granted
+			c.stats.Resumed++
 		case refused:
 			c.drop(cb)
 			c.backOff(now, cb.subject)
@@ -176,7 +191,11 @@ func (c *Cache) giveUp(s wire.Subject) {
 
 func (c *Cache) stopUsing(cb *callback) {
 	cb.users--
-	if cb.users == 0 && cb.state != gone {
+	switch {
+	case cb.users > 0, cb.state == gone:
+	case cb.state == suspended:
+		c.drop(cb)
+	default:
 		c.giveUp(cb.subject)
 	}
 }

@@ -81,7 +81,9 @@ type item struct {
 	size  int64
 	place *list.Element
 
-	restsOn []*callback
+	dependencies *wire.Dependencies
+	check        check
+	restsOn      []*callback
 	// entries are the inodes that it describes. For a listing, some rest on further callbacks.
 	entries []*wire.Entry
 	further map[wire.Subject]*callback
@@ -158,7 +160,8 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	if old := c.items[k]; it.size > c.o.Bytes/4 || it.walk != nil && c.usable(old) && old.walk == nil {
 		return
 	}
-	it.restsOn, it.further = c.rely(asked, c.dependenciesFor(asked, k, reply))
+	it.dependencies = c.dependenciesFor(asked, k, reply)
+	it.restsOn, it.further = c.rely(asked, it.dependencies)
 	if it.restsOn == nil {
 		return
 	}
@@ -193,6 +196,17 @@ func (c *Cache) sweep() {
 }
 
 func (c *Cache) evict(it *item) {
+	c.remove(it)
+	for _, cb := range it.restsOn {
+		c.stopUsing(cb)
+	}
+	for _, cb := range it.further {
+		c.stopUsing(cb)
+	}
+}
+
+// remove is evict, but leaves the callbacks alone.
+func (c *Cache) remove(it *item) {
 	delete(c.items, it.key)
 	c.order.Remove(it.place)
 	c.stats.Bytes -= it.size
@@ -201,12 +215,6 @@ func (c *Cache) evict(it *item) {
 	}
 	if it.key.question == wire.AsksEntries {
 		removeFrom(c.pages, directory{it.key.who, it.key.inode}, func(page *item) bool { return page == it })
-	}
-	for _, cb := range it.restsOn {
-		c.stopUsing(cb)
-	}
-	for _, cb := range it.further {
-		c.stopUsing(cb)
 	}
 }
 
@@ -220,9 +228,11 @@ func removeFrom[K comparable, V any](lists map[K][]V, k K, unwanted func(V) bool
 
 // usable reports whether an item may be reused, given the lease. It evicts one that never will be.
 func (c *Cache) usable(it *item) bool {
-	switch {
-	case it == nil || c.items[it.key] != it:
+	if it == nil || c.items[it.key] != it {
 		return false
+	}
+	c.resume(it)
+	switch {
 	case allGranted(it.restsOn):
 		c.order.MoveToFront(it.place)
 		return true

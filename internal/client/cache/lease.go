@@ -26,6 +26,8 @@ type lease struct {
 
 	took    time.Duration // for the last answer to come
 	refused bool          // by the last answer
+	closed  bool          // the primary is handing over
+	heard   *wire.Heard   // as of the last answer that gave a term; may be nil
 
 	useLater func(time.Duration) // nil unless the primary is crowded; see SparePrimary
 	putOff   bool                // it has been called for the next renewal
@@ -82,7 +84,7 @@ func (l *lease) answered(now time.Time, reply *wire.LeaseReply) {
 		return
 	}
 	// It runs from when it was asked for, less an allowance for the clocks' rates.
-	l.end = asked.Add(term - term/16)
+	l.end, l.heard = asked.Add(term-term/16), reply.GetHeard()
 	if newer == 0 {
 		l.nextAsk = asked.Add(term * 2 / 5)
 	}

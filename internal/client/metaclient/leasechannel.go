@@ -26,6 +26,36 @@ type leaseChannel struct {
 	reads   *reads.Log
 	grantor atomic.Pointer[grantor] // nil if there is none
 	left    bool                    // the client is about to close, and follows no primary
+	crowded bool                    // as the last grantor said
+	vacancy atomic.Pointer[vacancy] // nil unless a crowded grantor has gone, and there is no other yet
+}
+
+// A vacancy is the time between two primaries.
+type vacancy struct {
+	filled chan struct{}
+	ends   time.Time // if it is not filled first
+}
+
+// vacancyLasts is longer than a failover takes.
+const vacancyLasts = 2500 * time.Millisecond
+
+// awaitSuccessor reports whether a crowded primary that has just gone has been replaced. A crowd waits for that, since otherwise:
+//  1. The primary dies, and every client's cache stops answering.
+//  2. All their reads go to the followers, just as those elect a primary and the saves come again.
+func (c *leaseChannel) awaitSuccessor(ctx context.Context) bool {
+	v := c.vacancy.Load()
+	if v == nil {
+		return false
+	}
+	over := time.NewTimer(time.Until(v.ends))
+	defer over.Stop()
+	select {
+	case <-v.filled:
+		return true
+	case <-over.C:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // ring has the grantor's stream send what the cache has to say.
@@ -41,7 +71,7 @@ func (c *leaseChannel) grantedOn(out *outbox) bool {
 	return g != nil && g.out == out
 }
 
-// follow empties the cache if its grantor has been replaced, or is gone.
+// follow suspends the cache if its grantor has been replaced, or is gone.
 func (c *leaseChannel) follow(next *grantor) {
 	was := c.grantor.Load()
 	if c.left {
@@ -61,6 +91,13 @@ func (c *leaseChannel) follow(next *grantor) {
 	if was != nil && surrender != nil {
 		was.out.surrender, was.out.surrendered = surrender, true
 		was.out.ready.Notify()
+	}
+	var open *vacancy
+	if next == nil && c.crowded && !c.left {
+		open = &vacancy{make(chan struct{}), time.Now().Add(vacancyLasts)}
+	}
+	if last := c.vacancy.Swap(open); last != nil {
+		close(last.filled)
 	}
 }
 
@@ -84,7 +121,7 @@ func (c *leaseChannel) receive(out *outbox, reply *wire.LeaseReply) {
 		return
 	}
 	var useLater func(time.Duration)
-	if reply.Crowded {
+	if c.crowded = reply.GetCrowded(); c.crowded {
 		useLater = c.useLater
 	}
 	c.cache.SparePrimary(useLater)

@@ -27,13 +27,14 @@ type reader struct {
 	leases   *leases.Keeper
 	followed *followedLinks
 	// makeWay ends the hold or the delegation for which a request was refused.
-	makeWay      func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
-	cache        *cache.Cache // nil if the client keeps none
-	refuseStale  bool
-	ask          askFunc
-	awaitGrantor func(context.Context) error
-	spawn        func(func(context.Context)) bool
-	listings     chan struct{} // has an element for each that is being fetched
+	makeWay        func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
+	cache          *cache.Cache // nil if the client keeps none
+	refuseStale    bool
+	ask            askFunc
+	awaitGrantor   func(context.Context) error
+	awaitSuccessor func(context.Context) bool
+	spawn          func(func(context.Context)) bool
+	listings       chan struct{} // has an element for each that is being fetched
 }
 
 // read answers from the cache if it can, and otherwise fills that.
@@ -63,6 +64,10 @@ func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, curren
 	asked := began
 	for waits := 0; ; waits++ {
 		cached := r.cache.Answer(began, asked, req)
+		if cached.Suspended && waits == 0 && r.awaitSuccessor(ctx) {
+			asked = leaseclock.Now()
+			cached = r.cache.Answer(began, asked, req)
+		}
 		if cached.Listing != nil {
 			r.fetchListing(asked, cached.Listing)
 		}

@@ -148,7 +148,8 @@ func start(o Options, conns []*conn) *Router {
 		},
 	})
 	r.reader = &reader{leases: r.leases, followed: &d.followed, makeWay: r.MakeWay,
-		refuseStale: o.RefuseStale, ask: d.query, awaitGrantor: d.awaitGrantor, spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
+		refuseStale: o.RefuseStale, ask: d.query, awaitGrantor: d.awaitGrantor, awaitSuccessor: d.leases.awaitSuccessor,
+		spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) *leases.Flight { return nil }

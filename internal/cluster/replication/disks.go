@@ -120,7 +120,7 @@ func (p *primary) watchDisks(now time.Duration) {
 	}
 	p.laggard = slow
 	if now >= p.busyUntil && !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.stoodStill(now, member) < stall {
-		p.number(now, nil)
+		p.number(now, nil, &wire.Touched{Boot: p.Boot})
 		p.stream(now)
 	}
 }
@@ -135,7 +135,7 @@ func (p *primary) tryStalledDisks(now time.Duration) {
 		}
 	}
 	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
-		p.number(now, nil)
+		p.number(now, nil, &wire.Touched{Boot: p.Boot})
 		p.stream(now)
 	}
 }
@@ -193,7 +193,7 @@ func (p *primary) yieldIfStalled(now time.Duration) {
 	}
 	p.Log.Warn("this server's disk is holding up commits")
 	if p.journal.Synced() == p.lastSeq() {
-		p.number(now, nil) // for stillHung to go by
+		p.number(now, nil, &wire.Touched{Boot: p.Boot}) // for stillHung to go by
 	}
 	p.candidacy.restUntil = now + 2*stall
 	p.candidacy.hungOn = p.journal.Synced() + 1

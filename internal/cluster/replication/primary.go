@@ -184,7 +184,11 @@ func (p *primary) compare(now time.Duration) {
 		return
 	}
 	p.phase, p.since = opening, now
-	p.first = p.number(now, changes)
+	var touched *wire.Touched // after a forced promotion, clients may have cached what is lost
+	if ForcedSince(p.Membership(), p.last().GetEpoch()) == 0 {
+		touched = &wire.Touched{Boot: p.Boot}
+	}
+	p.first = p.number(now, changes, touched)
 	p.stream(now)
 }
 
@@ -209,7 +213,7 @@ func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
 // Propose numbers the record that Begin reserved, and starts to sync and send it.
 // With no changes it numbers nothing, and returns zero. It fails with
 // wire.WrongServer if the epoch has ended meanwhile.
-func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq uint64, err error) {
+func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte, touched ...uint64) (seq uint64, err error) {
 	p := r.primary
 	if p == nil || r.ServingEpoch() != epoch {
 		return 0, wire.WrongServer
@@ -225,14 +229,14 @@ func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq 
 		}
 		return 0, nil
 	}
-	seq = p.number(now, changes)
+	seq = p.number(now, changes, &wire.Touched{Boot: r.Boot, Subjects: touched})
 	p.stream(now)
 	return seq, nil
 }
 
-func (p *primary) number(now time.Duration, changes []byte) uint64 {
+func (p *primary) number(now time.Duration, changes []byte, touched *wire.Touched) uint64 {
 	seq := p.lastSeq() + 1
-	p.journal.Append([]*wire.Record{{Epoch: p.epoch, Seq: seq, Changes: changes}})
+	p.journal.Append([]*wire.Record{{Epoch: p.epoch, Seq: seq, Changes: changes, Touched: touched}})
 	p.window = append(p.window, numbered{seq: seq, size: len(changes), at: now})
 	p.bytes += len(changes)
 	return seq

@@ -23,6 +23,7 @@ import (
 // waited for a slow primary must get what the rules gave at some moment since it began.
 func TestACacheNeverGivesAnOldAnswer(t *testing.T) {
 	var hits, waits, lateHits int
+	var resumed uint64
 	for seed := range uint64(300) {
 		w := newWorld(t, seed)
 		w.lags = seed >= 200
@@ -30,8 +31,14 @@ func TestACacheNeverGivesAnOldAnswer(t *testing.T) {
 			w.step()
 		}
 		hits, waits, lateHits = hits+w.hits, waits+w.waits, lateHits+w.lateHits
+		for _, c := range w.clients {
+			resumed += c.cache.Stats().Resumed
+		}
 	}
 	if t.Logf("%d answers came from caches, and %d changes waited for a recall", hits, waits); hits < 10_000 || waits < 500 {
+		t.Error("that is too few to show anything")
+	}
+	if t.Logf("%d callbacks outlived a primary", resumed); resumed < 2000 {
 		t.Error("that is too few to show anything")
 	}
 	if t.Logf("%d answers came under a lease that was over", lateHits); lateHits < 500 {
@@ -48,6 +55,7 @@ type world struct {
 	keys       *kv.Memory
 	env        namespace.Env
 	table      *leases.Table[*change]
+	trail      *leases.Trail
 	clients    []*client
 	inodes     []*wire.Ref // all that there have been
 	dirs       []*wire.Ref
@@ -117,13 +125,23 @@ func (w *world) clock() time.Time { return time.Unix(0, 0).Add(w.now) }
 func (w *world) elect() {
 	w.env.Committed.Epoch++
 	epoch := w.env.Committed.Epoch
+	if w.trail == nil || w.IntN(8) == 0 { // the new primary has restarted
+		w.trail = leases.NewTrail()
+	}
+	w.commit(nil)
 	w.table = leases.New[*change](w.now, leases.Config{
-		Epoch: epoch, First: w.env.Committed.Seq, Resumable: func() {}, Limits: leases.Limits{Holder: 24, Account: 40, Total: 60},
+		Epoch: epoch, Trail: w.trail, First: w.env.Committed.Seq, Resumable: func() {}, Limits: leases.Limits{Holder: 24, Account: 40, Total: 60},
 	})
 	for _, c := range w.clients {
 		c.holder, c.up = w.table.Join(fmt.Sprint(c.number), false, func() {}), nil
 		c.down = append(c.down, func() { c.cache.Reset(epoch) })
 	}
+}
+
+func (w *world) commit(touched []uint64) {
+	at := &w.env.Committed
+	at.Seq++
+	w.trail.Note([]*wire.Record{{Epoch: at.Epoch, Seq: at.Seq, Touched: &wire.Touched{Boot: 1, Subjects: touched}}})
 }
 
 func (w *world) step() {
@@ -141,6 +159,9 @@ func (w *world) step() {
 	switch n := w.IntN(1000); {
 	case n < 1:
 		w.now = max(w.now, w.table.Close(w.now))
+		if reply := w.table.Outbox(c.holder); reply != nil && w.IntN(2) == 0 {
+			c.down = append(c.down, func() { c.cache.Receive(w.clock(), reply) })
+		}
 		w.elect()
 	case n < 2:
 		c.frozenUntil = w.now + time.Duration(w.IntN(3000))*time.Millisecond
@@ -249,7 +270,7 @@ func (w *world) run(c *change) {
 	if err := w.keys.Apply(draft.Changes()); err != nil {
 		w.Fatal(err)
 	}
-	w.env.Committed.Seq++
+	w.commit(w.table.TakeTouched())
 	for _, r := range w.reading {
 		r.truths = append(r.truths, namespace.Read(w.keys, w.env, r.req))
 	}

@@ -84,6 +84,9 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 	}
 	if admitted {
 		t.endAnnouncements(c.Touched)
+		for _, s := range c.Touched {
+			t.touched = append(t.touched, uint64(s))
+		}
 	} else {
 		t.putAside(c)
 	}

@@ -9,7 +9,7 @@
 //
 // Invariants:
 //   - A callback is granted only if no change to its subject has been admitted since the
-//     client read it, and none is waiting.
+//     client read it, or last knew it under an earlier primary (trail.go), and none is waiting.
 //   - A change is admitted only if no client can still be using a callback on its subjects.
 //   - A renewal never reaches a client ahead of an earlier recall: both leave by Outbox.
 //   - No cache lease outlasts the write lease under which it was granted.
@@ -35,6 +35,8 @@ type Config struct {
 	Epoch uint64
 	// First is the newest record that was numbered before the table began to see changes.
 	First uint64
+	// Trail is the server's. Without one, no cache outlives an epoch.
+	Trail *Trail
 	// Resumable is called when Resume may have something to return.
 	Resumable func()
 	// Limits bound the callbacks. The zero value stands for DefaultLimits.
@@ -69,6 +71,9 @@ type Table[C any] struct {
 	announced map[wire.Subject]announcements // by WatchSubject, for as long as some client watches those names
 	queue[C]
 
+	heard   *wire.Heard // what renewals say; nil until the Trail has a record of this epoch
+	touched []uint64    // see TakeTouched
+
 	sessions     map[uint64]*Holder // where the recalls of range leases go
 	rangeRecalls map[rangeLease]*rangeRecall
 
@@ -89,7 +94,7 @@ func New[C any](now time.Duration, c Config) *Table[C] {
 		c.Limits = DefaultLimits
 	}
 	return &Table[C]{
-		Config: c, began: now, holders: map[holderID]*Holder{}, accounts: map[string]*account{},
+		Config: c, began: now, heard: c.Trail.end(c.Epoch), holders: map[holderID]*Holder{}, accounts: map[string]*account{},
 		callbacks: newIndex(), history: newHistory(now, c.First), recalls: map[wire.Subject][]*recall{},
 		sessions: map[uint64]*Holder{}, rangeRecalls: map[rangeLease]*rangeRecall{}, announced: map[wire.Subject]announcements{},
 		queue: queue[C]{queued: map[wire.Subject]int{}}, stats: Stats{Late: map[string]uint64{}},
@@ -142,9 +147,10 @@ func (t *Table[C]) judge(now time.Duration, h *Holder, want *wire.CallbackReques
 		h.revoke()
 		return
 	}
-	verdict := &wire.CallbackReply{Id: want.Id}
-	for _, s := range want.On.GetSubjects() {
-		if t.mayGrant(now, h, wire.Subject(s), want.On.AsOf) {
+	since, asOf := want.GetSince(), want.GetOn().GetAsOf()
+	verdict := &wire.CallbackReply{Id: want.Id, Checked: since != nil && t.canCheck(since)}
+	for _, s := range want.GetOn().Part(want.GetOnlyCommon()) {
+		if since == nil && t.mayGrant(now, h, wire.Subject(s), asOf) || verdict.GetChecked() && asOf != nil && t.mayGrantAgain(now, h, wire.Subject(s), since) {
 			t.grant(h, wire.Subject(s))
 		} else {
 			t.stats.Refused++
@@ -156,13 +162,12 @@ func (t *Table[C]) judge(now time.Duration, h *Holder, want *wire.CallbackReques
 }
 
 func (t *Table[C]) mayGrant(now time.Duration, h *Holder, s wire.Subject, asOf *wire.Position) bool {
-	switch {
-	case t.closed, h.state != serving, h.barred(now), asOf.GetEpoch() != t.Epoch:
-		return false
-	case !t.history.quietSince(now, s, asOf.GetSeq()), t.queued[s] > 0, len(t.recalls[s]) > 0:
-		return false
-	}
-	return t.hasRoom(h)
+	return asOf.GetEpoch() == t.Epoch && t.history.quietSince(now, s, asOf.GetSeq()) && t.mayPromise(now, h, s)
+}
+
+// mayPromise reports whether a client may have a callback on a subject that is as it knows it.
+func (t *Table[C]) mayPromise(now time.Duration, h *Holder, s wire.Subject) bool {
+	return !t.closed && h.state == serving && !h.barred(now) && t.queued[s] == 0 && len(t.recalls[s]) == 0 && t.hasRoom(h)
 }
 
 func (t *Table[C]) hasRoom(h *Holder) bool {
@@ -196,9 +201,9 @@ func (t *Table[C]) forget(h *Holder, s wire.Subject) {
 func (t *Table[C]) renew(now, writeLeaseEnd time.Duration, h *Holder, number uint64) {
 	h.heard(now)
 	reply := h.say()
-	reply.Renewal, reply.Term = number, 0
+	reply.Renewal, reply.Term, reply.Heard = number, 0, nil
 	if end := min(now+wire.CacheLease, writeLeaseEnd); now < end && !t.closed && h.state == serving && !h.barred(now) {
-		reply.Term = int64(end - now)
+		reply.Term, reply.Heard = int64(end-now), t.heard
 		h.leaseEnd, h.lastLeaseEnd = max(h.leaseEnd, end), max(h.lastLeaseEnd, end)
 	}
 }
@@ -216,7 +221,7 @@ func (t *Table[C]) Outbox(h *Holder) *wire.LeaseReply {
 	reply := h.outbox
 	h.outbox, h.unread = nil, 0
 	h.hasMail.Store(false)
-	reply.Epoch = t.Epoch
+	reply.Epoch, reply.Closed = t.Epoch, t.closed && reply.GetRevoked()
 	return reply
 }
 
@@ -239,6 +244,7 @@ func (t *Table[C]) Close(now time.Duration) (end time.Duration) {
 func (t *Table[C]) Tick(now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.heard = t.Trail.end(t.Epoch)
 	t.expireRecalls(now)
 	t.tendDrains(now)
 	t.expireRangeRecalls(now)

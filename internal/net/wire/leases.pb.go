@@ -188,9 +188,12 @@ func (x *LeaseRequest) GetRenewal() uint64 {
 }
 
 type CallbackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	On            *Dependencies          `protobuf:"bytes,2,opt,name=on,proto3" json:"on,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	On    *Dependencies          `protobuf:"bytes,2,opt,name=on,proto3" json:"on,omitempty"`
+	// If set, the subjects are to be as they were then, and not as of the answer. It is of an earlier epoch.
+	Since         *Heard `protobuf:"bytes,60,opt,name=since,proto3" json:"since,omitempty"`
+	OnlyCommon    bool   `protobuf:"varint,61,opt,name=only_common,json=onlyCommon,proto3" json:"only_common,omitempty"` // with since: the subjects of single entries are not wanted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +242,81 @@ func (x *CallbackRequest) GetOn() *Dependencies {
 	return nil
 }
 
+func (x *CallbackRequest) GetSince() *Heard {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *CallbackRequest) GetOnlyCommon() bool {
+	if x != nil {
+		return x.OnlyCommon
+	}
+	return false
+}
+
+// Heard is a record up to which a client has heard every recall.
+type Heard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // of the epoch's primary, since a grid on old disks may use the numbers again
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heard) Reset() {
+	*x = Heard{}
+	mi := &file_leases_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heard) ProtoMessage() {}
+
+func (x *Heard) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heard.ProtoReflect.Descriptor instead.
+func (*Heard) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Heard) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Heard) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Heard) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // LeaseReply is the primary's word to a client about its cache. Its parts take effect in
 // the order of their fields. It has every recall that was made before its renewal.
 type LeaseReply struct {
@@ -253,13 +331,15 @@ type LeaseReply struct {
 	RecalledRanges []*RangeLeaseName      `protobuf:"bytes,7,rep,name=recalled_ranges,json=recalledRanges,proto3" json:"recalled_ranges,omitempty"` // to be ended, once what was buffered under them is saved
 	Given          []*GivenName           `protobuf:"bytes,8,rep,name=given,proto3" json:"given,omitempty"`
 	Reads          []*NotedRead           `protobuf:"bytes,90,rep,name=reads,proto3" json:"reads,omitempty"`
+	Heard          *Heard                 `protobuf:"bytes,60,opt,name=heard,proto3" json:"heard,omitempty"`    // with a term
+	Closed         bool                   `protobuf:"varint,61,opt,name=closed,proto3" json:"closed,omitempty"` // with revoked: the primary is handing over, and will grant nothing more
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_leases_proto_msgTypes[3]
+	mi := &file_leases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +351,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[3]
+	mi := &file_leases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +364,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{3}
+	return file_leases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseReply) GetCrowded() bool {
@@ -357,6 +437,20 @@ func (x *LeaseReply) GetReads() []*NotedRead {
 	return nil
 }
 
+func (x *LeaseReply) GetHeard() *Heard {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *LeaseReply) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 // GivenName tells a client that watches a directory's names of one that may no longer be free. The client answers by releasing the name.
 type GivenName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +462,7 @@ type GivenName struct {
 
 func (x *GivenName) Reset() {
 	*x = GivenName{}
-	mi := &file_leases_proto_msgTypes[4]
+	mi := &file_leases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +474,7 @@ func (x *GivenName) String() string {
 func (*GivenName) ProtoMessage() {}
 
 func (x *GivenName) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[4]
+	mi := &file_leases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +487,7 @@ func (x *GivenName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenName.ProtoReflect.Descriptor instead.
 func (*GivenName) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{4}
+	return file_leases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GivenName) GetWatch() uint64 {
@@ -415,13 +509,14 @@ type CallbackReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Refused       []uint64               `protobuf:"fixed64,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	Checked       bool                   `protobuf:"varint,60,opt,name=checked,proto3" json:"checked,omitempty"` // it went by the request's since. If not, nothing that was heard then can be vouched for.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallbackReply) Reset() {
 	*x = CallbackReply{}
-	mi := &file_leases_proto_msgTypes[5]
+	mi := &file_leases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +528,7 @@ func (x *CallbackReply) String() string {
 func (*CallbackReply) ProtoMessage() {}
 
 func (x *CallbackReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[5]
+	mi := &file_leases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +541,7 @@ func (x *CallbackReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallbackReply.ProtoReflect.Descriptor instead.
 func (*CallbackReply) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{5}
+	return file_leases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CallbackReply) GetId() uint64 {
@@ -461,6 +556,13 @@ func (x *CallbackReply) GetRefused() []uint64 {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *CallbackReply) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
 }
 
 // RangeLease is a change's word about the lease under which a mount buffers a file's bytes.
@@ -484,7 +586,7 @@ type RangeLease struct {
 
 func (x *RangeLease) Reset() {
 	*x = RangeLease{}
-	mi := &file_leases_proto_msgTypes[6]
+	mi := &file_leases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +598,7 @@ func (x *RangeLease) String() string {
 func (*RangeLease) ProtoMessage() {}
 
 func (x *RangeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[6]
+	mi := &file_leases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +611,7 @@ func (x *RangeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLease.ProtoReflect.Descriptor instead.
 func (*RangeLease) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{6}
+	return file_leases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeLease) GetId() uint64 {
@@ -579,7 +681,7 @@ type RangeLeaseName struct {
 
 func (x *RangeLeaseName) Reset() {
 	*x = RangeLeaseName{}
-	mi := &file_leases_proto_msgTypes[7]
+	mi := &file_leases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +693,7 @@ func (x *RangeLeaseName) String() string {
 func (*RangeLeaseName) ProtoMessage() {}
 
 func (x *RangeLeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[7]
+	mi := &file_leases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +706,7 @@ func (x *RangeLeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeaseName.ProtoReflect.Descriptor instead.
 func (*RangeLeaseName) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{7}
+	return file_leases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeLeaseName) GetIno() uint64 {
@@ -661,7 +763,7 @@ type LeasedRanges struct {
 
 func (x *LeasedRanges) Reset() {
 	*x = LeasedRanges{}
-	mi := &file_leases_proto_msgTypes[8]
+	mi := &file_leases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +775,7 @@ func (x *LeasedRanges) String() string {
 func (*LeasedRanges) ProtoMessage() {}
 
 func (x *LeasedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[8]
+	mi := &file_leases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +788,7 @@ func (x *LeasedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedRanges.ProtoReflect.Descriptor instead.
 func (*LeasedRanges) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{8}
+	return file_leases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeasedRanges) GetBounds() []uint64 {
@@ -720,7 +822,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_leases_proto_msgTypes[9]
+	mi := &file_leases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +834,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[9]
+	mi := &file_leases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +847,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{9}
+	return file_leases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Evict) GetHolder() string {
@@ -767,7 +869,7 @@ type SlowHolder struct {
 
 func (x *SlowHolder) Reset() {
 	*x = SlowHolder{}
-	mi := &file_leases_proto_msgTypes[10]
+	mi := &file_leases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +881,7 @@ func (x *SlowHolder) String() string {
 func (*SlowHolder) ProtoMessage() {}
 
 func (x *SlowHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[10]
+	mi := &file_leases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +894,7 @@ func (x *SlowHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowHolder.ProtoReflect.Descriptor instead.
 func (*SlowHolder) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{10}
+	return file_leases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlowHolder) GetName() string {
@@ -842,10 +944,17 @@ const file_leases_proto_rawDesc = "" +
 	"unfinished\x12\x1a\n" +
 	"\bfinished\x18\a \x03(\x06R\bfinished\x122\n" +
 	"\x06wanted\x18\x04 \x03(\v2\x1a.twinfs.v1.CallbackRequestR\x06wanted\x12\x18\n" +
-	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
+	"\arenewal\x18\x05 \x01(\x04R\arenewal\"\x93\x01\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xf3\x02\n" +
+	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\x12&\n" +
+	"\x05since\x18< \x01(\v2\x10.twinfs.v1.HeardR\x05since\x12\x1f\n" +
+	"\vonly_common\x18= \x01(\bR\n" +
+	"onlyCommon\"C\n" +
+	"\x05Heard\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xb3\x03\n" +
 	"\n" +
 	"LeaseReply\x12\x19\n" +
 	"\acrowded\x18\xfa\x01 \x01(\bR\acrowded\x12\x14\n" +
@@ -857,13 +966,16 @@ const file_leases_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12B\n" +
 	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\x12*\n" +
 	"\x05given\x18\b \x03(\v2\x14.twinfs.v1.GivenNameR\x05given\x12*\n" +
-	"\x05reads\x18Z \x03(\v2\x14.twinfs.v1.NotedReadR\x05reads\"5\n" +
+	"\x05reads\x18Z \x03(\v2\x14.twinfs.v1.NotedReadR\x05reads\x12&\n" +
+	"\x05heard\x18< \x01(\v2\x10.twinfs.v1.HeardR\x05heard\x12\x16\n" +
+	"\x06closed\x18= \x01(\bR\x06closed\"5\n" +
 	"\tGivenName\x12\x14\n" +
 	"\x05watch\x18\x01 \x01(\x06R\x05watch\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\x06R\x04name\"9\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"S\n" +
 	"\rCallbackReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\x06R\arefused\"\xb1\x01\n" +
+	"\arefused\x18\x02 \x03(\x06R\arefused\x12\x18\n" +
+	"\achecked\x18< \x01(\bR\achecked\"\xb1\x01\n" +
 	"\n" +
 	"RangeLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -905,35 +1017,38 @@ func file_leases_proto_rawDescGZIP() []byte {
 	return file_leases_proto_rawDescData
 }
 
-var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_leases_proto_goTypes = []any{
 	(*Dependencies)(nil),    // 0: twinfs.v1.Dependencies
 	(*LeaseRequest)(nil),    // 1: twinfs.v1.LeaseRequest
 	(*CallbackRequest)(nil), // 2: twinfs.v1.CallbackRequest
-	(*LeaseReply)(nil),      // 3: twinfs.v1.LeaseReply
-	(*GivenName)(nil),       // 4: twinfs.v1.GivenName
-	(*CallbackReply)(nil),   // 5: twinfs.v1.CallbackReply
-	(*RangeLease)(nil),      // 6: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 7: twinfs.v1.RangeLeaseName
-	(*LeasedRanges)(nil),    // 8: twinfs.v1.LeasedRanges
-	(*Evict)(nil),           // 9: twinfs.v1.Evict
-	(*SlowHolder)(nil),      // 10: twinfs.v1.SlowHolder
-	(*Position)(nil),        // 11: twinfs.v1.Position
-	(*NotedRead)(nil),       // 12: twinfs.v1.NotedRead
+	(*Heard)(nil),           // 3: twinfs.v1.Heard
+	(*LeaseReply)(nil),      // 4: twinfs.v1.LeaseReply
+	(*GivenName)(nil),       // 5: twinfs.v1.GivenName
+	(*CallbackReply)(nil),   // 6: twinfs.v1.CallbackReply
+	(*RangeLease)(nil),      // 7: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 8: twinfs.v1.RangeLeaseName
+	(*LeasedRanges)(nil),    // 9: twinfs.v1.LeasedRanges
+	(*Evict)(nil),           // 10: twinfs.v1.Evict
+	(*SlowHolder)(nil),      // 11: twinfs.v1.SlowHolder
+	(*Position)(nil),        // 12: twinfs.v1.Position
+	(*NotedRead)(nil),       // 13: twinfs.v1.NotedRead
 }
 var file_leases_proto_depIdxs = []int32{
-	11, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
+	12, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
 	2,  // 1: twinfs.v1.LeaseRequest.wanted:type_name -> twinfs.v1.CallbackRequest
 	0,  // 2: twinfs.v1.CallbackRequest.on:type_name -> twinfs.v1.Dependencies
-	5,  // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
-	7,  // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
-	4,  // 5: twinfs.v1.LeaseReply.given:type_name -> twinfs.v1.GivenName
-	12, // 6: twinfs.v1.LeaseReply.reads:type_name -> twinfs.v1.NotedRead
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 3: twinfs.v1.CallbackRequest.since:type_name -> twinfs.v1.Heard
+	6,  // 4: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
+	8,  // 5: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
+	5,  // 6: twinfs.v1.LeaseReply.given:type_name -> twinfs.v1.GivenName
+	13, // 7: twinfs.v1.LeaseReply.reads:type_name -> twinfs.v1.NotedRead
+	3,  // 8: twinfs.v1.LeaseReply.heard:type_name -> twinfs.v1.Heard
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_leases_proto_init() }
@@ -949,7 +1064,7 @@ func file_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leases_proto_rawDesc), len(file_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,3 +107,11 @@ func (s Subject) HeldEntries() Subject { return EntriesSubject(uint64(s >> kindB
 
 // IsEntries reports whether the subject is an EntriesSubject.
 func (s Subject) IsEntries() bool { return s&(1<<kindBits-1) == entriesSubject }
+
+// Part returns all the subjects, or only those that the whole answer rests on.
+func (d *Dependencies) Part(onlyCommon bool) []uint64 {
+	if all := d.GetSubjects(); onlyCommon {
+		return all[:min(uint64(d.GetCommon()), uint64(len(all)))]
+	}
+	return d.GetSubjects()
+}

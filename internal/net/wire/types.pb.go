@@ -247,7 +247,7 @@ func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskFault_Kind.Descriptor instead.
 func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19, 0}
+	return file_types_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Failure is an Error as it crosses the network.
@@ -1771,7 +1771,8 @@ type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Changes       []byte                 `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"` // a kv.Changes
+	Changes       []byte                 `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`  // a kv.Changes
+	Touched       *Touched               `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"` // never stored; without it, the record may have changed anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1828,66 @@ func (x *Record) GetChanges() []byte {
 	return nil
 }
 
+func (x *Record) GetTouched() *Touched {
+	if x != nil {
+		return x.Touched
+	}
+	return nil
+}
+
+// Touched lists the subjects whose callbacks were recalled for a record, or would have been.
+type Touched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // of the primary that numbered it
+	Subjects      []uint64               `protobuf:"fixed64,2,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Touched) Reset() {
+	*x = Touched{}
+	mi := &file_types_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Touched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Touched) ProtoMessage() {}
+
+func (x *Touched) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Touched.ProtoReflect.Descriptor instead.
+func (*Touched) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Touched) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Touched) GetSubjects() []uint64 {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // DiskFault is what a node finds wrong with its own disk.
 type DiskFault struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1838,7 +1899,7 @@ type DiskFault struct {
 
 func (x *DiskFault) Reset() {
 	*x = DiskFault{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1911,7 @@ func (x *DiskFault) String() string {
 func (*DiskFault) ProtoMessage() {}
 
 func (x *DiskFault) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1924,7 @@ func (x *DiskFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
 func (*DiskFault) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiskFault) GetKind() DiskFault_Kind {
@@ -2038,11 +2099,15 @@ const file_types_proto_rawDesc = "" +
 	"\bAncestry\x12,\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x14.twinfs.v1.MilestoneR\x06epochs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
-	"\toverrules\x18\x03 \x01(\x04R\toverrules\"J\n" +
+	"\toverrules\x18\x03 \x01(\x04R\toverrules\"x\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achanges\"\xb0\x01\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\x12,\n" +
+	"\atouched\x18< \x01(\v2\x12.twinfs.v1.TouchedR\atouched\"9\n" +
+	"\aTouched\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
+	"\bsubjects\x18\x02 \x03(\x06R\bsubjects\"\xb0\x01\n" +
 	"\tDiskFault\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.twinfs.v1.DiskFault.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\\\n" +
@@ -2069,7 +2134,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_types_proto_goTypes = []any{
 	(Digest_Algorithm)(0), // 0: twinfs.v1.Digest.Algorithm
 	(StoreInfo_State)(0),  // 1: twinfs.v1.StoreInfo.State
@@ -2094,7 +2159,8 @@ var file_types_proto_goTypes = []any{
 	(*Milestone)(nil),     // 20: twinfs.v1.Milestone
 	(*Ancestry)(nil),      // 21: twinfs.v1.Ancestry
 	(*Record)(nil),        // 22: twinfs.v1.Record
-	(*DiskFault)(nil),     // 23: twinfs.v1.DiskFault
+	(*Touched)(nil),       // 23: twinfs.v1.Touched
+	(*DiskFault)(nil),     // 24: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
 	8,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
@@ -2111,12 +2177,13 @@ var file_types_proto_depIdxs = []int32{
 	2,  // 11: twinfs.v1.HeldBack.cause:type_name -> twinfs.v1.HeldBack.Cause
 	19, // 12: twinfs.v1.Milestone.committed:type_name -> twinfs.v1.Position
 	20, // 13: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
-	3,  // 14: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 14: twinfs.v1.Record.touched:type_name -> twinfs.v1.Touched
+	3,  // 15: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2130,7 +2197,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -183,6 +183,16 @@ func (q *Queue[J]) serve(l *lane[J]) {
 	}
 }
 
+// Resume is Take for a job that was taken before, and has been kept elsewhere since. Charge must follow.
+func (q *Queue[J]) Resume(now time.Duration, who limits.Person) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.now = now
+	l := q.laneOf(who)
+	l.had, l.parent.had = max(l.had, l.parent.level), max(l.parent.had, q.root.level) // as on entering, or the charge might be lost
+	q.serve(l)
+}
+
 // TakeResting is Take for the first job that pick chooses from a lane that is resting. The lanes take
 // turns. One whose job then proves costly gives no more until its rest is over.
 func (q *Queue[J]) TakeResting(now time.Duration, pick func(*J) bool) *J {

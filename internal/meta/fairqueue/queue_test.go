@@ -150,3 +150,19 @@ func TestAFloodOfBytesIsPacedWhileAnotherIsAtWork(t *testing.T) {
 		t.Errorf("64 MB took %v", s.now-began)
 	}
 }
+
+func TestAJobThatIsRunAgainIsChargedToItsOwnPerson(t *testing.T) {
+	s := newSequencer()
+	s.put(1, mallory, time.Microsecond)
+	s.step()
+	s.put(20, ada, 100*time.Microsecond)
+	s.step()
+	s.Resume(s.now, mallory)
+	s.Charge(Cost{Took: time.Millisecond})
+	s.put(20, mallory, 100*time.Microsecond)
+	for i := range 8 {
+		if j := s.step(); j.who != ada {
+			t.Fatalf("job %d was of %v, who has had a millisecond more", i, j.who)
+		}
+	}
+}

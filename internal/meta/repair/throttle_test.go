@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -134,5 +135,27 @@ func TestX3956RepairGivesWayToSavesThatFillTheProcessors(t *testing.T) {
 	d.run(wire.BothSites, 50, func(blobs int) time.Duration { return quiet + time.Duration(blobs)*quiet/4/batchBlobs })
 	if mean := d.took / time.Duration(d.changes); mean > quiet+quiet/10 {
 		t.Errorf("changes took %v, and %v without repair", mean, quiet)
+	}
+}
+
+// On shared machines a period's mean varies by a third from one to the next, whatever repair does.
+func TestRepairTellsNoiseFromHarm(t *testing.T) {
+	const usual, harmless, most, seeds = 70 * time.Millisecond, 4000, 8000, 50
+	var copied, periods int
+	var took time.Duration
+	for seed := range uint64(seeds) {
+		var d drive
+		dice := rand.New(rand.NewPCG(seed, 3))
+		for range 3 {
+			d.run(wire.BothSites, 50, func(blobs int) time.Duration {
+				periods, copied = periods+1, copied+min(blobs, harmless)
+				harm := usual * time.Duration(max(blobs-harmless, 0)) / (most - harmless)
+				return time.Duration(float64(usual+harm) * math.Exp(dice.NormFloat64()*0.35-0.06))
+			})
+		}
+		took += d.took / time.Duration(d.changes) / seeds
+	}
+	if t.Logf("%d%% of the harmless rate, and changes took %v", 100*copied/periods/harmless, took); copied/periods < harmless/2 || took > usual*4/3 {
+		t.Error("repair is held back, or does harm")
 	}
 }

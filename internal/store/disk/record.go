@@ -138,6 +138,7 @@ type blockSums struct {
 	done   []byte
 	sum    uint32
 	filled int
+	before uint32 // the checksum of all the finished blocks
 }
 
 func (s *blockSums) write(p []byte) {
@@ -156,7 +157,10 @@ func (s *blockSums) write(p []byte) {
 func (s *blockSums) finish() []byte {
 	if s.filled > 0 {
 		s.done = order.AppendUint32(s.done, s.sum^blockSalt(s.blob, int64(len(s.done)/sumSize)))
-		s.sum, s.filled = 0, 0
+		s.before, s.sum, s.filled = s.whole(), 0, 0
 	}
 	return s.done
 }
+
+// whole returns the checksum of all that was written.
+func (s *blockSums) whole() uint32 { return wire.JoinChecksums(s.before, s.sum, s.filled) }

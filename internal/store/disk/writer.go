@@ -61,9 +61,8 @@ func (w *Writer) Write(p []byte) (_ int, err error) {
 	if size > wire.MaxBlob {
 		return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 	}
-	w.size, w.checksum = size, wire.Checksum(w.checksum, p)
-	if size <= MaxPacked {
-		w.small = append(w.small, p...)
+	if w.size = size; size <= MaxPacked {
+		w.small, w.checksum = append(w.small, p...), wire.Checksum(w.checksum, p)
 		return len(p), nil
 	}
 	if err := w.Reserve(size, 0); err != nil {
@@ -78,6 +77,7 @@ func (w *Writer) Write(p []byte) (_ int, err error) {
 		}
 	}
 	w.sums.write(p)
+	w.checksum = w.sums.whole()
 	if err := w.file.Write(p); err != nil {
 		return 0, v.files.fail(err)
 	}

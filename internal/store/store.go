@@ -190,6 +190,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	s.tasks.Go(func() { s.audit(ctx) })
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow()))
 	wire.RegisterStoreServer(rpc, s)
+	rpc.RegisterOnLanes(&wire.Store_ServiceDesc, s, wire.Store_Upload_FullMethodName, wire.Store_Lane_FullMethodName, wire.Store_Read_FullMethodName)
 	wire.RegisterBlocksServer(rpc, blockServer{s})
 	s.tasks.Go(func() {
 		<-ctx.Done()

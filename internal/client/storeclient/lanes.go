@@ -1,12 +1,10 @@
 package storeclient
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -14,7 +12,7 @@ import (
 )
 
 // One connection is decrypted by one processor, has one window, and slows down as a whole for each lost packet.
-// So large transfers to and from a store spread over several, its lanes. See journal/478-lanes.md.
+// So large transfers to and from a store spread over several, its lanes. See journal/478-lanes.md and journal/531-lanes-leave-grpc.md.
 const (
 	// nearLanes is enough for a store on the local network. A distant one gets wire.MaxLanes.
 	nearLanes = 3
@@ -28,15 +26,15 @@ const (
 	maxLaneStreams = 8 * wire.MaxLanes
 )
 
-// lanes are the connections for one store's large transfers. The first is always there to be used.
-// The others connect as they are earned, and nothing waits for one that is not ready.
+// lanes are the connections for one store's large transfers. They connect as they are earned, and nothing waits for one that is not ready.
 type lanes struct {
 	all     [wire.MaxLanes]lane
+	bulk    lane // the peer's connection of that name, for when none is
 	pulse   *transport.Pulse
 	streams atomic.Int32
 
 	mu         sync.Mutex
-	earned     int // beside the first
+	earned     int
 	turn       int
 	moved      uint64 // since spellBegan
 	spellBegan time.Time
@@ -45,7 +43,7 @@ type lanes struct {
 }
 
 type lane struct {
-	conn *grpc.ClientConn
+	conn *transport.Lane
 	wire.StoreClient
 	load atomic.Int32 // reads, and uploads' own streams
 }
@@ -65,8 +63,8 @@ func (l *lanes) carried(bytes int) {
 	if l.pulse.IsNearby() {
 		most = nearLanes
 	}
-	l.earned, l.spellBegan, l.moved, l.lastEarned = min(l.earned+1, most-1), now, 0, now
-	for i := range l.earned + 1 {
+	l.earned, l.spellBegan, l.moved, l.lastEarned = min(max(l.earned+1, 2), most), now, 0, now
+	for i := range l.earned {
 		l.all[i].conn.Connect()
 	}
 }
@@ -83,12 +81,12 @@ func (l *lanes) width() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.lastEarned) > lanesLast || time.Since(l.failed) < lanesRest {
-		return 1
+		return 0
 	}
-	return l.earned + 1
+	return l.earned
 }
 
-func (l *lanes) isReady(i int) bool { return i == 0 || l.all[i].conn.GetState() == connectivity.Ready }
+func (l *lanes) isReady(i int) bool { return l.all[i].conn.Ready() }
 
 // take returns the lane with the least load, which it raises. Equals take turns, and so all stay warm.
 func (l *lanes) take() *lane {
@@ -102,6 +100,7 @@ func (l *lanes) take() *lane {
 			best = &l.all[i]
 		}
 	}
+	best = cmp.Or(best, &l.bulk)
 	best.load.Add(1)
 	return best
 }

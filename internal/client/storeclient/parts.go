@@ -45,6 +45,16 @@ func (p *ReceivedPart) Filled(room, later []byte) error {
 	return err
 }
 
+// Adopt is for the transport.
+func (p *ReceivedPart) Adopt(field protowire.Number, bytes transport.Buffer, later []byte) (bool, error) {
+	if field != partData || bytes.Len() > PartSize {
+		return false, nil
+	}
+	bytes.Ref()
+	p.counted = bytes
+	return true, p.Filled(bytes.ReadOnlyData(), later)
+}
+
 // Part returns what was received. Whoever keeps its bytes past Release must count as their user.
 func (p *ReceivedPart) Part() Part {
 	bytes := p.counted

@@ -43,7 +43,7 @@ type peer struct {
 	// spare connects only when a ping is overdue. On a slow link that ping may just
 	// be waiting behind our own data.
 	spare wire.StoreClient
-	lanes lanes // the first is bulk
+	lanes lanes
 
 	load         atomic.Int32    // operations in progress
 	firstAllowed atomic.Uint64   // by the store, at the start of the last large upload
@@ -112,23 +112,23 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
 	p.firstAllowed.Store(sizes.FirstWindow)
-	const spare = 1 + wire.MaxLanes // quick comes first, and then the lanes
-	for i := range spare + 1 {
-		class := transport.BulkContents
-		if i == 0 || i == spare {
-			class = transport.SmallContents
-		}
-		conn, err := c.detours.Dialer().For(class).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
+	dialer := func(class transport.Class) *transport.Dialer {
+		return c.detours.Dialer().For(class).Resting(p.atRest).Feeling(&p.pulse)
+	}
+	for i := range p.lanes.all {
+		conn := dialer(transport.BulkContents).Lane(node)
+		p.lanes.all[i].conn, p.lanes.all[i].StoreClient = conn, wire.NewStoreClient(conn)
+	}
+	for _, class := range []transport.Class{transport.SmallContents, transport.BulkContents, transport.SmallContents} {
+		conn, err := dialer(class).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
 		}
 		p.conns = append(p.conns, conn)
 	}
-	for i, conn := range p.conns[1:spare] {
-		p.lanes.all[i].conn, p.lanes.all[i].StoreClient = conn, wire.NewStoreClient(conn)
-	}
-	p.quick, p.spare, p.bulk, p.lanes.pulse = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[spare]), p.lanes.all[0].StoreClient, &p.pulse
+	p.quick, p.bulk, p.spare = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[1]), wire.NewStoreClient(p.conns[2])
+	p.lanes.bulk.StoreClient, p.lanes.pulse = p.bulk, &p.pulse
 	return p, nil
 }
 
@@ -145,6 +145,9 @@ func (p *peer) close() {
 	p.mu.Unlock()
 	for _, conn := range p.conns {
 		_ = conn.Close() // it fails only if closed twice
+	}
+	for i := range p.lanes.all {
+		p.lanes.all[i].conn.Close()
 	}
 }
 

@@ -36,7 +36,7 @@ func (s *spread) send(part Part) (any, error) {
 	}
 	lanes.carried(part.Bytes.Len())
 	width := lanes.width()
-	if s.ticket == 0 || width == 1 {
+	if s.ticket == 0 || width == 0 {
 		return part.lent(), nil
 	}
 	l := s.open(width)

@@ -79,9 +79,28 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	if len(p) > recordBytes {
 		c.socket.gather(len(p))
-		defer c.socket.sendGathered()
+		defer c.socket.sendGathered(len(p) >= longWrite)
 	}
 	return c.Conn.Write(p)
+}
+
+// writeAll is Write for several pieces. It returns only once they have been sent.
+func (c *conn) writeAll(pieces [][]byte) (err error) {
+	if c.isRetired() {
+		return errRetired
+	}
+	size := 0
+	for _, p := range pieces {
+		size += len(p) + recordOverhead
+	}
+	c.socket.gather(size)
+	for _, p := range pieces {
+		if err == nil && len(p) > 0 {
+			_, err = c.Conn.Write(p)
+		}
+	}
+	c.socket.sendGathered(false)
+	return err
 }
 
 // Close skips TLS's farewell, which can block on a silent peer. HTTP/2 has its

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -32,6 +33,7 @@ type handshaker struct {
 	peers            *peers
 	acceptor         *acceptor
 	announcer        *announcer
+	lanes            *laneService // may be nil
 
 	// For a dialer only:
 	to    config.Node
@@ -41,6 +43,8 @@ type handshaker struct {
 	busy  *busyWait             // nil unless a client dials
 	pulse *Pulse                // may be nil
 	tell  []func(to config.Node, heard bool)
+
+	wantsLane bool
 }
 
 type peerInfo struct {
@@ -104,7 +108,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		h.acceptor.leave(raw)
 	}
 	defer func() {
-		if err != nil {
+		if err != nil && err != credentials.ErrConnDispatched {
 			forget()
 		}
 	}()
@@ -113,8 +117,10 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	socket := newSocket(raw)
 	info.socket = socket
 	defer socket.endTurn()
+	var isLane bool
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		info.choice = h.choose(hello.SupportedProtos)
+		isLane = h.lanes != nil && versionIn(info.choice) > 0 && slices.Contains(hello.SupportedProtos, laneOffer)
 		settings.NextProtos = []string{info.choice}
 		return nil, h.awaitTurn(socket, hello.ServerName, versionIn(info.choice))
 	}
@@ -144,6 +150,10 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	context.AfterFunc(c.open, forget)
 	context.AfterFunc(c.open, h.peers.connect(info))
 	c.screen(h.cred, info.identity)
+	if isLane {
+		h.serveLane(c, info, who)
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	if unlimited(info.identity) {
 		return c, info, nil
 	}
@@ -199,6 +209,9 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	settings := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
 	if h.cred.Identity().Role.Server() {
 		settings.ServerName = serverHint
+	}
+	if h.wantsLane {
+		settings.NextProtos = append(settings.NextProtos, laneOffer)
 	}
 	// The server would refuse it too, but TLS could not tell us why.
 	if err := h.cred.Identity().CheckExpiry(); err != nil {

@@ -139,10 +139,11 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if in == nil {
 		return ctx, nil
 	}
-	if !in.limits.calls.TryAcquire(in.who, 1) {
-		return ctx, status.Error(codes.ResourceExhausted, wire.FailureOf(overLimit(in.who, "has too many calls open")).Detail)
+	ctx, t, err := countCall(ctx, in.limits, in.who, call.FullMethodName)
+	if err != nil {
+		return ctx, err
 	}
-	stream, t := in.stream(), &callUsage{ctx: ctx, limits: in.limits, who: in.who, bulk: bulkCalls[call.FullMethodName]}
+	stream := in.stream()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.calls[stream] = t
@@ -152,7 +153,16 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 		in.mu.Unlock()
 		t.close()
 	})
-	return context.WithValue(ctx, callUsageKey{}, t), nil
+	return ctx, nil
+}
+
+// countCall gives a call its place among its peer's. The caller closes the usage.
+func countCall(ctx context.Context, l *peerLimits, who limits.Person, method string) (context.Context, *callUsage, error) {
+	if !l.calls.TryAcquire(who, 1) {
+		return ctx, nil, status.Error(codes.ResourceExhausted, wire.FailureOf(overLimit(who, "has too many calls open")).Detail)
+	}
+	t := &callUsage{ctx: ctx, limits: l, who: who, bulk: bulkCalls[method]}
+	return context.WithValue(ctx, callUsageKey{}, t), t, nil
 }
 
 func (t *callUsage) charge(bytes int64) error {

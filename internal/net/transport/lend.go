@@ -45,6 +45,12 @@ type scattered interface {
 	Filled(room, later []byte) error
 }
 
+// An adopter can do without that copy, if the message came in one piece.
+type adopter interface {
+	// Adopt is RoomFor and Filled. It counts as a user of the bytes, unless it reports false.
+	Adopt(field protowire.Number, bytes Buffer, later []byte) (bool, error)
+}
+
 // scatter reports false, and has done nothing, unless data is a long field and a few bytes more.
 func scatter(data mem.BufferSlice, m scattered) (bool, error) {
 	const leastLong, mostLater = 1 << 10, 32
@@ -58,6 +64,13 @@ func scatter(data mem.BufferSlice, m scattered) (bool, error) {
 	laterBytes := int64(data.Len()-tagBytes-lengthBytes) - int64(length)
 	if tagBytes != 1 || lengthBytes < 0 || kind != protowire.BytesType || laterBytes < 0 || laterBytes > mostLater {
 		return false, nil
+	}
+	if a, ok := m.(adopter); ok && len(data) == 1 {
+		start, end := tagBytes+lengthBytes, data.Len()-int(laterBytes)
+		bytes := data[0].Slice(start, end)
+		defer bytes.Free()
+		m.Reset()
+		return a.Adopt(field, bytes, data[0].ReadOnlyData()[end:])
 	}
 	room := m.RoomFor(field, int(length))
 	if room == nil {

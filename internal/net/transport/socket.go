@@ -22,7 +22,8 @@ const (
 	// of the kernel's queue, where a small message would sit behind megabytes.
 	unsentLimit = 256 << 10
 
-	recordBytes = 16 << 10 // the most that TLS puts in a record
+	recordBytes    = 16 << 10 // the most that TLS puts in a record
+	recordOverhead = 22       // and what it adds
 	// A write of longWrite bytes is worth a goroutine.
 	longWrite = 128 << 10
 	// sendStep is the most that must move for a blocked write to count as a sign of life.
@@ -142,8 +143,8 @@ func (s *socket) gather(size int) {
 	*s.gathered = (*s.gathered)[:0]
 }
 
-// sendGathered starts to send what was gathered, once all before it has been sent.
-func (s *socket) sendGathered() {
+// sendGathered sends what was gathered, once all before it has been sent. With aside, it only starts to.
+func (s *socket) sendGathered(aside bool) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	gathered := s.gathered
@@ -154,10 +155,10 @@ func (s *socket) sendGathered() {
 		defer buffers.Put(gathered)
 		_, _ = s.send(*gathered) // the reader learns of a failure
 	}
-	if len(*gathered) < longWrite {
-		send()
-	} else {
+	if aside {
 		go send()
+	} else {
+		send()
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package transport connects a grid's processes: gRPC over mutual TLS 1.3.
+// Package transport connects a grid's processes: gRPC over mutual TLS 1.3, and for contents also lanes (lane.go).
 //
 // Both ends of every connection hold current certificates from the same grid,
 // and a dialer also knows that it reached the very node that it asked for. A
@@ -11,6 +11,7 @@
 //   - journal/003-connections.md
 //   - journal/033-ten-thousand-clients.md
 //   - journal/068-protocol-versions.md
+//   - journal/531-lanes-leave-grpc.md
 package transport
 
 import (
@@ -46,6 +47,9 @@ const (
 	maxHeaders   = 8 << 10
 	writeBuffer  = 256 << 10
 
+	// A server's checks only free what a vanished client held, so they can be patient.
+	keepAliveAfter, keepAliveTimeout = 5 * time.Second, 15 * time.Second
+
 	handshakeTimeout       = 5 * time.Second
 	serverHandshakeTimeout = 2 * handshakeTimeout
 )
@@ -74,6 +78,9 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) Stop() {
 	s.hangUp()
 	s.Server.Stop()
+	if lanes := s.handshaker.lanes; lanes != nil {
+		lanes.workers.Stop()
+	}
 }
 
 // NewServer returns a server that admits any current credential of cred's grid.
@@ -105,8 +112,7 @@ func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts 
 		grpc.MaxHeaderListSize(maxHeaders),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),
-		// This only frees what a vanished client held, so it can be patient.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 5 * time.Second, Timeout: 15 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepAliveAfter, Timeout: keepAliveTimeout}),
 	}, opts...)...)}
 }
 
@@ -250,13 +256,10 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(d.connector(to, busy)),
-		grpc.WithTransportCredentials(&handshaker{
-			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), order: d.Grid.Order(),
-			to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse, tell: d.tell,
-		}),
+		grpc.WithTransportCredentials(d.handshaker(to, busy, probe)),
 		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
 		grpc.WithUnaryInterceptor(watchUnaryRefusals(d.Cred)),
-		grpc.WithUserAgent(agent+Build()),
+		grpc.WithUserAgent(userAgent()),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDisableServiceConfig(),
@@ -270,6 +273,13 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 			grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
 	)
 	return channel, err
+}
+
+func (d *Dialer) handshaker(to config.Node, busy *busyWait, probe func(context.Context)) *handshaker {
+	return &handshaker{
+		cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), order: d.Grid.Order(),
+		to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse, tell: d.tell,
+	}
 }
 
 // Over returns a dialer whose connections, beneath TLS, are made by connect.

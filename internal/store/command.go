@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"math"
 	"sync"
@@ -99,7 +98,7 @@ func (s *server) verifyAll(ctx context.Context, memory *semaphore.Weighted, cmd 
 	results := eachItem(ctx, memory, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (_ *wire.Receipt, err error) {
 		name := nameOf(cmd.Verify[i])
 		if err = s.verify(ctx, name); err == nil && cmd.Digest {
-			digests[i], err = s.digest(ctx, name)
+			digests[i], err = s.digest(ctx, name, s.anyHash())
 		}
 		return nil, err
 	})
@@ -109,14 +108,14 @@ func (s *server) verifyAll(ctx context.Context, memory *semaphore.Weighted, cmd 
 	return results
 }
 
-func (s *server) digest(ctx context.Context, name disk.Name) ([]byte, error) {
+func (s *server) digest(ctx context.Context, name disk.Name, digest blobHash) ([]byte, error) {
 	r, err := s.disk.Reader(name)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
 	room := transport.NewBuffer(storeclient.PartSize)
-	buffer, digest := room.ReadOnlyData(), sha256.New()
+	buffer := room.ReadOnlyData()
 	defer room.Free()
 	for offset := int64(0); offset < r.Size; offset += int64(len(buffer)) {
 		data := buffer[:min(int64(len(buffer)), r.Size-offset)]
@@ -168,7 +167,7 @@ func eachItem(ctx context.Context, memory *semaphore.Weighted, n int, cost func(
 func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) []*wire.Placed {
 	items := cmd.Replicate
 	return eachItem(ctx, memory, len(items), costOf(items), func(i int) (*wire.Receipt, error) {
-		return s.fetch(ctx, storeclient.Range{Ino: items[i].Ino, Blob: items[i].Blob, Repair: !cmd.Urgent})
+		return s.fetch(ctx, storeclient.Range{Ino: items[i].Ino, Blob: items[i].Blob, Repair: !cmd.Urgent}, s.anyHash())
 	})
 }
 

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
-	"hash"
 	"slices"
 	"sync"
 
@@ -19,19 +17,19 @@ const (
 	maxUnhashed = 32
 )
 
-// A digester computes a copy's SHA-256. That is the slowest step of an upload, so in a long one it runs behind
+// A digester computes a copy's digest. That is the slowest step of an upload, so in a long one it runs behind
 // the others, and always has its next part at hand. One goroutine at a time may use it.
 // See journal/296-what-holds-a-stream-back.md.
 type digester struct {
 	unhashed chan struct{} // has an item for each of the store's parts that waits
-	hash     hash.Hash
+	hash     blobHash
 	off      bool // the digest will come from elsewhere
 	size     int64
 	pending  []chan struct{} // oldest first; each is closed once its part has been hashed
 }
 
-func newDigester(unhashed chan struct{}) *digester {
-	return &digester{unhashed: unhashed, hash: sha256.New()}
+func newDigester(unhashed chan struct{}, hash blobHash) *digester {
+	return &digester{unhashed: unhashed, hash: hash}
 }
 
 // add hashes p, and calls meanwhile. It does not keep p.

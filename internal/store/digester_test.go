@@ -21,7 +21,7 @@ func TestDigestsAreRightHoweverManyPartsMayWait(t *testing.T) {
 		var copies sync.WaitGroup
 		for _, step := range []int{1000, hashAsideFrom, storeclient.PartSize + 1, len(data)} {
 			copies.Go(func() {
-				d := newDigester(unhashed)
+				d := newDigester(unhashed, sha256.New())
 				for part := range slices.Chunk(slices.Clone(data), step) {
 					d.add(part, func() {})
 					clear(part) // an upload reuses its buffer at once

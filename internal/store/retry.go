@@ -69,7 +69,7 @@ func (s *server) reconsider(ctx context.Context, blob disk.Blob, refusal error, 
 	if err != nil {
 		return nil, err
 	}
-	if have, err := s.digest(ctx, c.Name); err != nil || !bytes.Equal(have, want) || !s.disk.Active() {
+	if have, err := s.digest(ctx, c.Name, hashFor(wire.IsTreeDigest(want))); err != nil || !bytes.Equal(have, want) || !s.disk.Active() {
 		return nil, refusal
 	}
 	return s.sealReceipt(want, c), nil

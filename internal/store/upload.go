@@ -119,8 +119,8 @@ type digestWriter struct {
 	gauge  *lag.Gauge
 }
 
-func (s *server) create(blob disk.Blob) digestWriter {
-	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed), &s.gauges.streams}
+func (s *server) create(blob disk.Blob, hash blobHash) digestWriter {
+	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed, hash), &s.gauges.streams}
 }
 
 func (w digestWriter) Write(p []byte) (n int, err error) {
@@ -230,7 +230,7 @@ func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func(
 	blob := blobOf(h.Ino, h.Blob)
 	s.attempts.begin(blob)
 	defer s.attempts.end(blob)
-	w := s.create(blob)
+	w := s.create(blob, hashFor(h.TreeDigest))
 	defer w.Close()
 	w.digest.off = h.DigestFollows
 	part := new(storeclient.ReceivedPart)
@@ -280,7 +280,7 @@ func digestIn(part *storeclient.ReceivedPart, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(part.Digest) != sha256.Size {
+	if len(part.Digest) != sha256.Size && !wire.IsTreeDigest(part.Digest) {
 		return nil, wire.Errorf(wire.Invalid, "the upload's digest did not follow it")
 	}
 	return part.Digest, nil
@@ -318,7 +318,7 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 	name := blobOf(from.Ino, from.Blob)
 	s.attempts.begin(name)
 	defer s.attempts.end(name)
-	receipt, err := s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
+	receipt, err := s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob}, hashFor(wire.IsTreeDigest(from.Digest)))
 	if err != nil {
 		receipt, err = s.reconsider(ctx, name, err, known(from.Digest))
 	}
@@ -357,12 +357,12 @@ func (w countingWriter) Write(p []byte) (int, error) {
 }
 
 // fetch makes a copy here of the whole of a blob.
-func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Receipt, error) {
+func (s *server) fetch(ctx context.Context, from storeclient.Range, hash blobHash) (*wire.Receipt, error) {
 	from.Length = int64(from.Blob.GetSize())
 	if err := s.disk.Accepting(from.Length); err != nil {
 		return nil, err
 	}
-	w := s.create(blobOf(from.Ino, from.Blob.GetId()))
+	w := s.create(blobOf(from.Ino, from.Blob.GetId()), hash)
 	defer w.Close()
 	w.Background = from.Repair
 	var spare uint64

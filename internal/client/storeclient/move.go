@@ -71,7 +71,7 @@ func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.U
 	if err != nil {
 		return nil, err
 	}
-	up := &uploader{Upload: u, client: c, size: int64(have.Size), final: true, moving: true}
+	up := &uploader{Upload: u, client: c, size: int64(have.Size), final: true, moving: true, treeDigest: hasTreeDigest(have)}
 	var draining, gone []*wire.Receipt
 	for _, r := range have.Receipts {
 		switch l.stateOf(r) {

@@ -47,7 +47,7 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 	if err := u.awaitSource(ctx, 0); err != nil {
 		return nil, sourceFailure(ctx, err)
 	}
-	header.Growing, header.HeldBack = !u.final, transport.HeldBack().GetCause()
+	header.Growing, header.HeldBack, header.TreeDigest = !u.final, transport.HeldBack().GetCause(), u.treeDigest
 	endTurn, err := u.client.takeTurn(ctx, header)
 	if err != nil {
 		return nil, err
@@ -249,7 +249,9 @@ func (s *Stream) Close() {
 }
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
-	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary, Repeat: h.Repeat}
+	return &wire.UploadHeader{
+		Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary, Repeat: h.Repeat, TreeDigest: h.TreeDigest,
+	}
 }
 
 // ForwardStream is for a store: it starts the second hop of a large upload, and says to which store.

@@ -32,7 +32,7 @@ func (c *Client) Complete(ctx context.Context, u Upload, have *wire.Upload, soun
 }
 
 func (u *uploader) complete(ctx context.Context, have *wire.Upload, orReplace bool) (*wire.Upload, error) {
-	u.size, u.final, u.refused = int64(have.Size), true, true
+	u.size, u.final, u.refused, u.treeDigest = int64(have.Size), true, true, hasTreeDigest(have)
 	l, err := u.client.listing(ctx, u.holders()...)
 	if err != nil {
 		return have, err

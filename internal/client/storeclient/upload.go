@@ -47,7 +47,7 @@ type Upload struct {
 // Unreachable when it runs out of patience. If it fails after making a copy, it returns
 // that with the error, so that Complete can go on from there.
 func (c *Client) Upload(ctx context.Context, u Upload) (*wire.Upload, error) {
-	up := &uploader{Upload: u, client: c}
+	up := &uploader{Upload: u, client: c, treeDigest: c.opts.Dialer.Retired()}
 	err := up.run(ctx)
 	return uploadOf(u.ID, up.receipts), err
 }
@@ -58,6 +58,10 @@ func uploadOf(id *wire.BlobID, receipts []*wire.Receipt) *wire.Upload {
 		return nil
 	}
 	return &wire.Upload{Id: id, Size: receipts[0].Size, Checksum: receipts[0].Checksum, Receipts: receipts}
+}
+
+func hasTreeDigest(u *wire.Upload) bool {
+	return len(u.Receipts) > 0 && wire.IsTreeDigest(u.Receipts[0].Digest)
 }
 
 // preferDonorAt puts a donor at one of the sites first. A store at a site that has just
@@ -92,6 +96,8 @@ type uploader struct {
 	moving bool // its caller keeps what it has made, and tries again with a newer list of stores
 	// refused says that earlier receipts did not do. Those of a store that is listed as down would not either, though it answers.
 	refused bool
+	// treeDigest is the same for all of a blob's copies, or a primary could not compare them.
+	treeDigest bool
 
 	size  int64 // of the source, so far
 	final bool

@@ -25,7 +25,7 @@ func HasExtentsOf(r kv.Reader, ino, number uint64) (has bool, err error) {
 }
 
 // IsCopyOf reports whether the digests of its blobs prove that a file has the data of a version of another, or with zero
-// of that one's present contents. They do only if both were cut into blobs alike.
+// of that one's present contents. They do only if both were cut into blobs alike, and have the same kinds of digest.
 func IsCopyOf(r kv.Reader, ino, original, number uint64) bool {
 	has, known := digestedExtents(r, ino, 0)
 	wanted, knownToo := digestedExtents(r, original, number)

@@ -4,13 +4,15 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A pedigree tells a blob's real copies from any that its writer uploaded with the same name, size and
 // checksum, and other bytes. A lodging head has that of its first blob, and any other has a key of its own.
 // The blobs of release 0.1.0 have none, and nor do merged ones, whose names no client can use.
 type pedigree struct {
-	digest string // SHA-256
+	digest string // of one kind; see wire.SameDigest
 	// former are the last copies that counted until their stores were given up.
 	former []copyName
 }
@@ -73,8 +75,8 @@ func (f *file) isForeign(b *Blob, digest string) (foreign, known bool) {
 	if digest == "" {
 		return false, false
 	}
-	want := f.pedigree(b).digest
-	return want != "" && want != digest, want != ""
+	same, known := wire.SameDigest(f.pedigree(b).digest, digest)
+	return known && !same, known
 }
 
 // noteFormer lets a real copy be read as soon as it is taken back, which is all that a read-only disk can offer.

@@ -145,6 +145,8 @@ func (s *saving) admit(session uint64, u *wire.Upload) (_ *Blob, digest []byte, 
 			continue // it was stripped, or is from before the store's upgrade
 		case len(digest) == 0:
 			digest = r.Digest
+		case wire.IsTreeDigest(digest) != wire.IsTreeDigest(r.Digest):
+			continue // nothing shows that it has the same bytes
 		case len(r.Digest) > 0 && !slices.Equal(digest, r.Digest):
 			return nil, nil, wire.Errorf(wire.Invalid, "the copies of upload %v have different bytes", b.ID)
 		}

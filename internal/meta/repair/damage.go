@@ -198,8 +198,8 @@ func (r *Repairer) findForeign(ctx context.Context, backlog []catalog.QueueEntry
 		digests[original.BlobName] = original.Digest
 	}
 	for i, reading := range readings {
-		want := digests[reading.BlobName]
-		readings[i].Foreign = want != "" && reading.Digest != "" && reading.Digest != want
+		same, known := wire.SameDigest(digests[reading.BlobName], reading.Digest)
+		readings[i].Foreign = known && !same
 	}
 }
 

@@ -513,6 +513,7 @@ type UploadHeader struct {
 	Ticket      uint64         `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                  // random, and new for each attempt, if parts may come on lanes
 	// From a store, in protocol 8: one more part follows the last, with the digest that this store need not then make.
 	DigestFollows bool `protobuf:"varint,82,opt,name=digest_follows,json=digestFollows,proto3" json:"digest_follows,omitempty"`
+	TreeDigest    bool `protobuf:"varint,83,opt,name=tree_digest,json=treeDigest,proto3" json:"tree_digest,omitempty"` // in protocol 8, for a stream: the receipts are to have a tree hash, and not SHA-256
 	// If above zero, the store may answer Declined, and do nothing, if it expects to take more nanoseconds than this.
 	Patience      int64  `protobuf:"varint,60,opt,name=patience,proto3" json:"patience,omitempty"`
 	Repeat        uint32 `protobuf:"varint,62,opt,name=repeat,proto3" json:"repeat,omitempty"`                           // which try of a late upload this is, up to MaxRepeats; zero for the first
@@ -617,6 +618,13 @@ func (x *UploadHeader) GetTicket() uint64 {
 func (x *UploadHeader) GetDigestFollows() bool {
 	if x != nil {
 		return x.DigestFollows
+	}
+	return false
+}
+
+func (x *UploadHeader) GetTreeDigest() bool {
+	if x != nil {
+		return x.TreeDigest
 	}
 	return false
 }
@@ -1039,7 +1047,7 @@ type StoreCommand struct {
 	Verify []*CopyName `protobuf:"bytes,7,rep,name=verify,proto3" json:"verify,omitempty"`
 	List   *ListCopies `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
 	Urgent bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`  // a save waits for this
-	Digest bool        `protobuf:"varint,60,opt,name=digest,proto3" json:"digest,omitempty"` // with verify: give each copy's SHA-256
+	Digest bool        `protobuf:"varint,60,opt,name=digest,proto3" json:"digest,omitempty"` // with verify: give each copy's digest, of every kind
 	// If not zero, listing and deleting fail with Changed in any other incarnation.
 	Incarnation   uint64    `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Remember      *Remember `protobuf:"bytes,42,opt,name=remember,proto3" json:"remember,omitempty"` // it comes with no epoch
@@ -1590,7 +1598,7 @@ const file_store_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x17\n" +
-	"\aheld_up\x18< \x01(\x03R\x06heldUp\"\xb7\x03\n" +
+	"\aheld_up\x18< \x01(\x03R\x06heldUp\"\xd8\x03\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1601,7 +1609,9 @@ const file_store_proto_rawDesc = "" +
 	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x126\n" +
 	"\theld_back\x18P \x01(\x0e2\x19.twinfs.v1.HeldBack.CauseR\bheldBack\x12\x16\n" +
 	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12%\n" +
-	"\x0edigest_follows\x18R \x01(\bR\rdigestFollows\x12\x1a\n" +
+	"\x0edigest_follows\x18R \x01(\bR\rdigestFollows\x12\x1f\n" +
+	"\vtree_digest\x18S \x01(\bR\n" +
+	"treeDigest\x12\x1a\n" +
 	"\bpatience\x18< \x01(\x03R\bpatience\x12\x16\n" +
 	"\x06repeat\x18> \x01(\rR\x06repeat\x12\x1f\n" +
 	"\vany_forward\x18= \x01(\bR\n" +

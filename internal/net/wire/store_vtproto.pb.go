@@ -208,6 +208,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.HeldBack = m.HeldBack
 	r.Ticket = m.Ticket
 	r.DigestFollows = m.DigestFollows
+	r.TreeDigest = m.TreeDigest
 	r.Patience = m.Patience
 	r.Repeat = m.Repeat
 	r.AnyForward = m.AnyForward
@@ -806,6 +807,9 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.DigestFollows != that.DigestFollows {
+		return false
+	}
+	if this.TreeDigest != that.TreeDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1782,6 +1786,18 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TreeDigest {
+		i--
+		if m.TreeDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DigestFollows {
 		i--
@@ -3019,6 +3035,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 		n += 10
 	}
 	if m.DigestFollows {
+		n += 3
+	}
+	if m.TreeDigest {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4723,6 +4742,26 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DigestFollows = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TreeDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TreeDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

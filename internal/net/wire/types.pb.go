@@ -1149,7 +1149,7 @@ type Receipt struct {
 	Checksum uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Copy     *Copy                  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	Seal     []byte                 `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
-	// The SHA-256 of an upload, since a writer can give different bytes one checksum. It has a seal
+	// The digest of an upload, since a writer can give different bytes one checksum. It has a seal
 	// of its own.
 	Digest        []byte `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`
 	DigestSeal    []byte `protobuf:"bytes,61,opt,name=digest_seal,json=digestSeal,proto3" json:"digest_seal,omitempty"`

@@ -19,7 +19,7 @@ var (
 	// AllWindows is what the streams that are moving to one store share.
 	AllWindows uint64 = 128 << 20
 
-	// InMemory is the longest that a write buffer grows before it moves to the spool, once half of the memory is used.
+	// InMemory is the longest that a write buffer grows before it needs the spool, once half of the memory is used.
 	InMemory int64 = 4 << 20
 	// MostInMemory is the longest otherwise.
 	MostInMemory int64 = 32 << 20

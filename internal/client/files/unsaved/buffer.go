@@ -44,6 +44,7 @@ type Buffer struct {
 	mu       sync.Mutex
 	memory   memory
 	spool    *spool.Buffer
+	spooled  int64 // how many of the first bytes that has
 	size     int64
 	checksum uint32 // of the bytes as they were appended, and so before the spool had them
 	taken    int64  // how far an upload has read
@@ -54,6 +55,10 @@ type Buffer struct {
 	upload   *Upload       // the latest attempt
 	// reliesOn is the last upload that succeeded, once the bytes have been freed for that.
 	reliesOn *wire.Upload
+
+	spooling     bool // a write to the spool is under way
+	spoolsBehind bool // a goroutine is making those
+	spoolFailed  bool // the last one did, so the next is left to an append
 }
 
 // An Owner is asked to give a buffer up when its user has too much of the spool. Unless a save has taken the buffer,
@@ -90,68 +95,25 @@ func (buf *Buffer) nextChange() <-chan struct{} {
 func (buf *Buffer) Append(p []byte) (at int64, err error) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if buf.state == bufferFreed {
-		return 0, ErrFreed
-	}
-	inMemory := buf.spool == nil
-	if inMemory {
-		inMemory = buf.grow(len(p))
+	inMemory, err := buf.makeRoom(len(p))
+	if err != nil {
+		return 0, err
 	}
 	if inMemory {
 		buf.memory.append(p)
-	} else if err := buf.spill(p); err != nil {
+	} else if err := buf.writeSpool(p); err != nil {
 		return 0, err
+	} else {
+		buf.memory.start = buf.spooled
 	}
 	at = buf.size
 	buf.size, buf.checksum = at+int64(len(p)), wire.Checksum(buf.checksum, p)
 	if buf.sealAt != 0 && buf.size >= buf.sealAt && buf.state == bufferGrowing {
 		buf.state = bufferEvicting
 	}
+	buf.spoolBehind()
 	buf.notify()
 	return at, nil
-}
-
-// grow reserves memory for n more bytes, if the budget allows.
-func (buf *Buffer) grow(n int) bool {
-	want, have, limit := buf.memory.roomFor(n), buf.memory.room(), buf.pool.Memory
-	if want > sizes.InMemory {
-		limit /= 2
-	}
-	return want == have || want <= sizes.MostInMemory && buf.pool.reserve(want-have, limit)
-}
-
-// spill writes p to the spool, without keeping readers waiting meanwhile.
-func (buf *Buffer) spill(p []byte) error {
-	if buf.spool == nil {
-		b, err := buf.pool.disk.NewBuffer()
-		if err != nil {
-			return spool.Error(err)
-		}
-		for at := int64(0); at < buf.size; at += sizes.Part {
-			if err := b.WriteAt(buf.memory.from(at), at); err != nil {
-				b.Free()
-				return spool.Error(err)
-			}
-		}
-		buf.pool.spooled.Add(buf.size)
-		buf.pool.shares.add(buf, buf.size)
-		buf.pool.spools.Add(1)
-		buf.pool.memory.Add(-buf.memory.free())
-		buf.spool = b
-	}
-	b, at := buf.spool, buf.size
-	buf.mu.Unlock()
-	err := b.WriteAt(p, at)
-	buf.mu.Lock()
-	switch {
-	case buf.state == bufferFreed:
-		return ErrFreed
-	case err != nil:
-		return spool.Error(err)
-	}
-	buf.pool.spooled.Add(int64(len(p)))
-	buf.pool.shares.add(buf, int64(len(p)))
-	return nil
 }
 
 // Seal ends the buffer, and keeps its bytes for its save.
@@ -194,14 +156,13 @@ func (buf *Buffer) Offer(session *metaclient.Session) (*wire.Upload, error) {
 		return nil, wire.NeedsCopy
 	}
 	data := buf.memory.short
-	if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
+	if int64(len(data)) != buf.size {
 		data = make([]byte, buf.size)
-		if err := buf.spool.ReadAt(data, 0); err != nil {
-			return nil, spool.Error(err)
+		if rest := buf.memory.readEnd(data, 0); len(rest) > 0 { // others' files had taken all the memory, which should not slow this save
+			if err := buf.spool.ReadAt(rest, 0); err != nil {
+				return nil, spool.Error(err)
+			}
 		}
-	} else if data == nil {
-		data = make([]byte, buf.size)
-		buf.memory.read(data, 0)
 	}
 	buf.offered = session.NewBlob()
 	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
@@ -230,7 +191,7 @@ func (buf *Buffer) postpone(sealAt int64) {
 func (buf *Buffer) free() {
 	buf.pool.memory.Add(-buf.memory.free())
 	if buf.spool != nil {
-		buf.pool.discard(buf.spool, buf.size)
+		buf.pool.discard(buf.spool, buf.spooled)
 		buf.pool.shares.remove(buf)
 		buf.pool.spools.Add(-1)
 	}
@@ -253,14 +214,14 @@ func (buf *Buffer) Drop() {
 func (buf *Buffer) Read(p []byte, at int64) error {
 	buf.mu.Lock()
 	b, freed := buf.spool, buf.state == bufferFreed
-	if b == nil && !freed {
-		buf.memory.read(p, at)
+	if !freed {
+		p = buf.memory.readEnd(p, at)
 	}
 	buf.mu.Unlock()
 	switch {
 	case freed:
 		return ErrFreed
-	case b == nil:
+	case len(p) == 0:
 		return nil
 	}
 	err := b.ReadAt(p, at)
@@ -288,6 +249,7 @@ func (s bufferSource) ReadAt(p []byte, at int64) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken = max(s.taken, at+n)
+	s.dropSent()
 	s.notify()
 	if n < int64(len(p)) {
 		return int(n), io.EOF
@@ -301,6 +263,7 @@ func (s bufferSource) Lend(at, most int64) transport.Buffer {
 	bytes := s.memory.lend(at, most)
 	if bytes != nil {
 		s.taken = max(s.taken, at+int64(bytes.Len()))
+		s.dropSent()
 		s.notify()
 	}
 	return bytes

@@ -5,9 +5,10 @@ import (
 	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
-// memory has a buffer's bytes until they move to the spool. A short one is a slice that doubles. A longer one is
-// whole parts from the transport's pool, which are sent from where they lie. Its buffer's lock guards it.
+// memory has the last of a buffer's bytes. A few are a slice that doubles. More are whole parts from
+// the transport's pool, which are sent from where they lie. Its buffer's lock guards it.
 type memory struct {
+	start int64 // the offset of its first byte
 	short []byte
 	parts []transport.Buffer
 	size  int64
@@ -30,7 +31,7 @@ func (m *memory) roomFor(n int) int64 {
 
 func (m *memory) append(p []byte) {
 	room := m.roomFor(len(p))
-	if room <= sizes.Part {
+	if room <= sizes.Part && len(m.parts) == 0 {
 		if room > m.room() {
 			m.short = append(make([]byte, 0, room), m.short...)
 		}
@@ -54,29 +55,46 @@ func (m *memory) appendToParts(p []byte) {
 	}
 }
 
-// from returns the bytes that lie together from an offset, which must be below the size.
+// from returns the bytes that lie together from an offset, which must be one of its own.
 func (m *memory) from(at int64) []byte {
-	if m.parts == nil {
+	if at -= m.start; len(m.parts) == 0 {
 		return m.short[at:]
 	}
 	start := at - at%sizes.Part
 	return m.parts[at/sizes.Part].ReadOnlyData()[at-start : min(m.size-start, sizes.Part)]
 }
 
-func (m *memory) read(p []byte, at int64) {
-	for len(p) > 0 {
-		n := copy(p, m.from(at))
-		p, at = p[n:], at+int64(n)
+// readEnd fills as much of the end of p as it has, and returns the rest.
+func (m *memory) readEnd(p []byte, at int64) (rest []byte) {
+	skip := min(max(m.start-at, 0), int64(len(p)))
+	for done := skip; done < int64(len(p)); {
+		done += int64(copy(p[done:], m.from(at+done)))
 	}
+	return p[:skip]
 }
 
-// lend returns up to most of what from does, or nil if there are no parts.
+// lend returns up to most of what from does, or nil if that is in no part.
 func (m *memory) lend(at, most int64) transport.Buffer {
-	if m.parts == nil || at >= m.size {
+	within := at - m.start
+	if len(m.parts) == 0 || within < 0 || within >= m.size {
 		return nil
 	}
-	start := int(at % sizes.Part)
-	return m.parts[at/sizes.Part].Slice(start, start+min(len(m.from(at)), int(most)))
+	start := int(within % sizes.Part)
+	return m.parts[within/sizes.Part].Slice(start, start+min(len(m.from(at)), int(most)))
+}
+
+// dropFirst frees the first part, or the slice, unless that has bytes from an offset on. It returns the room that it gains.
+func (m *memory) dropFirst(upTo int64) (room int64) {
+	n, before := min(m.size, sizes.Part), m.room()
+	if m.start+n > upTo {
+		return 0
+	}
+	if m.short = nil; len(m.parts) > 0 {
+		m.parts[0].Free()
+		m.parts[0], m.parts = nil, m.parts[1:]
+	}
+	m.start, m.size = m.start+n, m.size-n
+	return before - m.room()
 }
 
 // free returns the room that it had.

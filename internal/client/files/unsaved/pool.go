@@ -15,6 +15,7 @@
 // Why it is built this way:
 //   - journal/013-write-buffers.md
 //   - journal/475-bytes-at-the-networks-speed.md
+//   - journal/533-spooling-behind-the-writer.md
 package unsaved
 
 import (

@@ -14,6 +14,9 @@ func (h *reader) readAhead(off, end int64, read []piece) (block int64) {
 	h.vnode.mu.Lock()
 	size := h.vnode.size()
 	h.vnode.mu.Unlock()
+	if off == 0 && size > blockcache.Large {
+		h.readStreak.Begin(h.vnode.engine.contents.Habit(h.access.caller))
+	}
 	plan := h.readStreak.Advance(off, end, size)
 	if len(read) == 1 && read[0].isStored() && !plan.Exact {
 		x := read[0]
@@ -23,11 +26,16 @@ func (h *reader) readAhead(off, end int64, read []piece) (block int64) {
 			return plan.Block
 		}
 	}
-	if ahead := plan.From - end; plan.Length > 0 && ahead < h.vnode.engine.contents.MostAhead() {
-		if ahead >= fetch.UsualAhead/4 && size-end > fetch.UsualAhead {
+	if ahead, most := plan.From-end, h.vnode.engine.contents.MostAhead(); plan.Length > 0 && ahead < most {
+		length := min(plan.Length, max(most-ahead, blockcache.Large))
+		if ahead+length >= fetch.UsualAhead/4 && size-end > fetch.UsualAhead/2 {
 			procs.Expect()
 		}
-		h.fetchInOrder(plan.From, plan.Length)
+		first := plan.From
+		if ahead == 0 { // the read's own bytes must not queue behind the rest
+			first = off
+		}
+		h.readStreak.Reached(plan.From, max(plan.From, h.fetchInOrder(first, plan.From+length-first)))
 	}
 	if len(plan.Strided) == 0 {
 		return plan.Block
@@ -45,7 +53,8 @@ func (h *reader) readAhead(off, end int64, read []piece) (block int64) {
 	return plan.Block
 }
 
-func (h *reader) fetchInOrder(from, length int64) {
+// fetchInOrder returns how far it has got.
+func (h *reader) fetchInOrder(from, length int64) int64 {
 	pieces, to, gap := h.vnode.locate(from, length)
 	if gap >= 0 {
 		to = gap // the reader fetches that page when it gets there
@@ -73,7 +82,7 @@ func (h *reader) fetchInOrder(from, length int64) {
 			to = min(to, sparse[0].off)
 		}
 	})
-	h.readStreak.Reached(from, max(from, to))
+	return to
 }
 
 func (p piece) isStored() bool { return p.blob != nil && len(p.blob.Inline) == 0 }

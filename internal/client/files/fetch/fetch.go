@@ -6,6 +6,7 @@ package fetch
 import (
 	"context"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -42,6 +43,9 @@ func (r *Reader) MostAhead() int64 {
 	limit := r.cache.Limit()
 	return min(max(limit/16, UsualAhead), limit/2)
 }
+
+// Habit is for Streak.Begin.
+func (r *Reader) Habit(caller *wire.Caller) *atomic.Int64 { return &r.walkerOf(caller).habit }
 
 // Source returns one of a file's blobs. The function gives a grant for the file.
 func (r *Reader) Source(ino uint64, blob *wire.Blob, grant func(context.Context) *wire.Grant) *Source {

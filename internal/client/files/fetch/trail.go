@@ -36,7 +36,7 @@ func (t *Trail) Advance(blob *wire.BlobID, at, off, length int64) (ahead ranges.
 		return ahead, false
 	}
 	// The end moves in steps, so that each request is for many records.
-	window, step := min(2*passed, UsualAhead/2), int64(1)
+	window, step := min(2*passed, UsualAhead/4), int64(1)
 	for 8*step <= window {
 		step *= 2
 	}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -146,6 +147,7 @@ type walker struct {
 	// Users who share the slot share these.
 	lastRead time.Time
 	ledger   *blockcache.Ledger
+	habit    atomic.Int64 // see Streak.Begin
 }
 
 // lockWalker returns a user's walker, which begins afresh after a pause.

@@ -349,3 +349,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
 - [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).
 - [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.
+- [531. Lanes leave gRPC](531-lanes-leave-grpc.md). A frame for each whole message, under the same TLS and limits.
+- [532. A tree hash for long blobs](532-a-tree-hash.md). BLAKE3, and how old pedigrees still judge old blobs.
+- [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.

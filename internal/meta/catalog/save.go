@@ -348,6 +348,7 @@ func (s *saving) finish() error {
 	}
 	if s.sums == nil && s.fresh[0].Need() == Nothing {
 		r := &renumbering{ino: s.ino, guess: s.env.Record}
+		kv.Foresee(s.tx, r)
 		err := kv.Add(s.tx, r.run)
 		r.drafted = s.putHead(s.tx)
 		return err

@@ -20,7 +20,6 @@ import (
 	"container/heap"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +56,7 @@ type Queue[J any] struct {
 	ready  atomic.Int64 // jobs in lanes that are not resting
 	filled wait.Notifier
 
-	mu       sync.Mutex
+	mu       wait.Latch
 	root     flow[J] // its children are the accounts, and theirs the lanes
 	accounts map[string]*flow[J]
 	lanes    map[limits.Person]*lane[J]
@@ -67,6 +66,7 @@ type Queue[J any] struct {
 
 	now     time.Duration // of the last Take
 	serving *lane[J]      // whose job that returned
+	coming  [3]*J         // the jobs behind that one
 	// The last two people to have had a job.
 	latest, previous visit
 }
@@ -158,6 +158,7 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	q.now = now
 	q.endRests()
 	if len(q.root.children) == 0 {
+		q.coming = [len(q.coming)]*J{}
 		return nil
 	}
 	account := q.root.children[0]
@@ -170,8 +171,13 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	}
 	q.ready.Add(-1)
 	q.serve(l)
+	q.coming = [len(q.coming)]*J{}
+	copy(q.coming[:], l.jobs)
 	return j
 }
+
+// Coming returns the jobs that were next in the lane of the one that Take last returned, or nils. It is for the goroutine that takes.
+func (q *Queue[J]) Coming() [3]*J { return q.coming }
 
 func (q *Queue[J]) serve(l *lane[J]) {
 	q.serving = l

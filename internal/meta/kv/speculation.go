@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/twinfs/twinfs/internal/base/prefetch"
 )
 
 // A transaction can be run ahead of its turn, on a snapshot. When its turn comes, its writes are still
@@ -46,6 +48,13 @@ func AddLast(tx Txn, warm bool, d Difference) error {
 	return nil
 }
 
+// Foresee tells a speculation of an object that its Differences will touch in its turn. That only saves time.
+func Foresee[T any](r Reader, object *T) {
+	if draft := draftOf(r); draft != nil && draft.speculation != nil {
+		prefetch.Add(draft.speculation.lines, object)
+	}
+}
+
 // IsSpeculative reports whether a transaction is being run ahead of its turn.
 func IsSpeculative(r Reader) bool {
 	draft := draftOf(r)
@@ -83,6 +92,8 @@ type Speculation struct {
 	usesRecord bool
 	spoiled    bool // the run did something that Settle could not check
 
+	lines *prefetch.List // that its turn will touch; it may be nil
+
 	known    *Findings
 	findings []*finding // that it has used
 
@@ -111,7 +122,36 @@ type difference struct {
 // Speculate returns nil if do reports false, or if the run cannot be used: it scanned, wrote a Difference's key outside of that, or wrote a finding's.
 // known must belong to the Written that will settle it.
 func Speculate(snapshot Reader, asOf uint64, known *Findings, do func(Txn) bool) *Speculation {
-	s := &Speculation{snapshot: snapshot, asOf: asOf, known: known}
+	return speculate(snapshot, asOf, known, nil, do)
+}
+
+// SpeculateFor is Speculate for a run that another processor will settle. It lists the memory which that will touch.
+func SpeculateFor(written *Written, lines *prefetch.List, snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
+	s := speculate(snapshot, asOf, &written.Findings, lines, do)
+	if s == nil || lines == nil {
+		return s
+	}
+	prefetch.Add(lines, s)
+	prefetch.AddSlice(lines, s.draft.writes)
+	for _, writes := range [...][]write{s.draft.writes, s.theirWrites} {
+		for _, w := range writes {
+			prefetch.AddSlice(lines, w.key)
+			prefetch.AddSlice(lines, w.value)
+			slot, _ := written.slot(w.hash)
+			prefetch.Add(lines, slot)
+		}
+	}
+	for _, d := range s.differences {
+		prefetch.AddFunc(lines, d.run)
+	}
+	for _, f := range s.findings {
+		prefetch.Add(lines, &f.state)
+	}
+	return s
+}
+
+func speculate(snapshot Reader, asOf uint64, known *Findings, lines *prefetch.List, do func(Txn) bool) *Speculation {
+	s := &Speculation{snapshot: snapshot, asOf: asOf, known: known, lines: lines}
 	s.reads, s.findings, s.differences = s.room.reads[:0], s.room.findings[:0], s.room.differences[:0]
 	s.theirReads, s.theirWrites = s.room.theirReads[:0], s.room.theirWrites[:0]
 	s.draft = Draft{base: (*watched)(s), speculation: s}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/prefetch"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -180,4 +181,12 @@ func (p *Proposal) Equal(q *Proposal) bool {
 	sameLeases := slices.EqualFunc(a.endedLeases, b.endedLeases, (*wire.RangeLeaseName).EqualVT)
 	a.endedLeases, b.endedLeases = nil, nil
 	return p.Reply.EqualVT(q.Reply) && sameLeases && reflect.DeepEqual(a, b)
+}
+
+// Foresee lists the memory that Make will touch, apart from the targets, which it returns.
+func (p *Proposal) Foresee(lines *prefetch.List) []Target {
+	prefetch.Add(lines, p.Reply)
+	prefetch.Add(lines, p.Reply.Layout)
+	prefetch.AddSlice(lines, p.claims.touched)
+	return p.claims.targets
 }

@@ -203,6 +203,8 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	since, stored := n.stamps.saved, n.contents.Stored
 	err := c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
 		if n.contents.Generation == 0 && kv.IsSpeculative(c.tx) {
+			kv.Foresee(c.tx, &c.env.Record)
+			kv.Foresee(c.tx, &c.reply)
 			_ = kv.Add(c.tx, c.renumberLayout) // which cannot fail
 		}
 		if op.Brief {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/prefetch"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
@@ -54,11 +55,11 @@ type runAhead struct {
 }
 
 // runAhead may be called by any goroutine. do reports whether the transaction succeeded.
-func (s *sequencer) runAhead(view *metadb.View, peer auth.Identity, do func(kv.Txn, namespace.Env) bool) runAhead {
+func (s *sequencer) runAhead(view *metadb.View, peer auth.Identity, lines *prefetch.List, do func(kv.Txn, namespace.Env) bool) runAhead {
 	mode := s.replica.Availability()
 	env := s.env(peer, mode.Sites, mode.Parted, view)
 	env.Early = true
-	return runAhead{kv.Speculate(view, view.Seq(), &s.written.Findings, func(tx kv.Txn) bool { return do(tx, env) }), env}
+	return runAhead{kv.SpeculateFor(s.written, lines, view, view.Seq(), func(tx kv.Txn) bool { return do(tx, env) }), env}
 }
 
 // settle returns the writes of a run ahead as they are in its turn, until the next call, or nil if the job must be run again.
@@ -180,7 +181,7 @@ func (c *change) runOn(view *metadb.View) {
 			return nil
 		}
 		var proposal namespace.Proposal
-		a := p.sequencer.runAhead(view, c.From.Peer, func(tx kv.Txn, env namespace.Env) bool {
+		a := p.sequencer.runAhead(view, c.From.Peer, c.lines, func(tx kv.Txn, env namespace.Env) bool {
 			proposal = namespace.Propose(tx, env, c.Request)
 			return proposal.Reply.Failure == nil
 		})
@@ -190,9 +191,24 @@ func (c *change) runOn(view *metadb.View) {
 			c.From.aheadFrom.Store(int64(p.clocks.Now() + restAfterWaste))
 		default:
 			c.ahead, c.proposal = a, proposal
+			c.foresee()
 		}
 		return nil
 	})
+}
+
+// foresee ends the list of the memory that the change's turn will touch.
+func (c *change) foresee() {
+	prefetch.Add(c.lines, c)
+	prefetch.Add(c.lines, c.Request)
+	prefetch.Add(c.lines, c.GetCreate())
+	prefetch.Add(c.lines, c.save)
+	prefetch.AddSlice(c.lines, c.save.GetUploads())
+	for _, u := range c.save.GetUploads() {
+		prefetch.Add(c.lines, u)
+	}
+	c.primary.sequencer.overtaken.foresee(c.lines, c.proposal.Foresee(c.lines))
+	c.lines.Ready()
 }
 
 // make is the change's turn.

@@ -53,7 +53,7 @@ func (t transactions) UpdateAhead(ctx context.Context, do func(kv.Txn, catalog.E
 	succeeds := func(tx kv.Txn, env namespace.Env) bool { return do(tx, env.Env) == nil }
 	view := t.database.View(metadb.Latest)
 	bug := t.rules.Background(func() error {
-		ahead = t.sequencer.runAhead(view, auth.Identity{}, succeeds)
+		ahead = t.sequencer.runAhead(view, auth.Identity{}, nil, succeeds)
 		return nil
 	})
 	if view.Close() != nil || bug != nil {

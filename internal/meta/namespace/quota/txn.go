@@ -58,6 +58,7 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 		return b.failure
 	}
 	if len(b.entries) > 0 {
+		kv.Foresee(tx, b)
 		if err := kv.AddLast(b.Draft, b.Warm, b.settle); err != nil {
 			return err
 		}

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package prefetch
+
+func fetchEach(*uintptr, int) {}
+
+func fetchRun(_, _ uintptr) {}

@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/admission"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -220,10 +221,11 @@ func (d *driver) stillCurrent(before *availability) bool {
 
 // describe is the availability as clients are told it.
 func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
+	inline := d.inlineLimits()
 	described := &wire.Availability{
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, Saves: st.Saves, LeftOut: st.LeftOut, Marooned: st.Marooned,
-		InlineLimit: d.inlineLimit(), Full: st.Full,
+		InlineLimit: inline.Small, MiddlingLimit: inline.Middling, Full: st.Full,
 		Lagging:         st.Lagging,
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}
@@ -249,10 +251,10 @@ func (d *driver) standing() transport.Standing {
 	return transport.Current
 }
 
-// inlineLimit returns the most bytes that this server wants a save to carry inline.
-func (d *driver) inlineLimit() uint32 {
+// inlineLimits returns the most bytes that this server wants a save to carry inline.
+func (d *driver) inlineLimits() admission.Limits {
 	if p := d.primary.Load(); p != nil {
-		return p.InlineLimit()
+		return p.InlineLimits()
 	}
-	return 0
+	return admission.Limits{}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/activity"
+	"github.com/twinfs/twinfs/internal/meta/admission"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/meta/rules"
@@ -428,7 +429,7 @@ func (f *frontend) change(c call) {
 
 // send writes replies as they become ready, and the availability when it changes.
 func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
-	told, toldLimit := f.driver.availability.Load(), uint32(0)
+	told, toldLimit := f.driver.availability.Load(), admission.Limits{}
 	var toldSuccessors *auth.Successors
 	inCrowd := !c.Peer.Role.Server() // a store that was kept waiting would count as down
 	if inCrowd {
@@ -452,9 +453,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))
 		// A crowd is not told, as it would answer with pings.
 		batch.Unheard = batch.KeepAliveStretch == 0 && f.driver.primary.Load() != nil && c.isUnheard(batch.Stamp)
-		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
+		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimits() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
-			toldLimit = batch.Availability.InlineLimit
+			toldLimit = admission.Limits{Small: batch.Availability.InlineLimit, Middling: batch.Availability.MiddlingLimit}
 		}
 		if batch.Lease != nil {
 			batch.Lease.Crowded = f.readers.turnstile.streams.Load() > crowdSize

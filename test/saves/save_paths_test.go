@@ -18,10 +18,14 @@ import (
 func TestASiteIsKilledInEachPathOfASave(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	for victim, survivor := range map[string]string{gridtest.North: gridtest.South, gridtest.South: gridtest.North} {
-		t.Run(victim, func(t *testing.T) {
+	for name, c := range map[string]struct{ victim, survivor, middling string }{
+		gridtest.North:    {gridtest.North, gridtest.South, "false"},
+		gridtest.South:    {gridtest.South, gridtest.North, "false"},
+		"middling inline": {gridtest.North, gridtest.South, "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := gridtest.Start(t, "--centres=2")
+			g, victim, survivor := gridtest.Start(t, "--centres=2", "--set=inline_middling="+c.middling), c.victim, c.survivor
 			var saved sync.Map
 			var begun, writers sync.WaitGroup
 			var killed atomic.Bool

@@ -42,6 +42,12 @@ type Tuning struct {
 	// InlineRate is how many bytes a second may do so. Each is written to six disks
 	// instead of two, so beyond this rate only the smaller saves go inline.
 	InlineRate int64 `key:"inline_rate"`
+	// InlineMiddling lets saves of up to 256 KiB go inline too, while the journal is nearly idle. That spares
+	// each a round trip beside the primary and at a centre, and the link carries their bytes three times.
+	InlineMiddling bool `key:"inline_middling"`
+	// InlineMiddling is off because such a file cannot be cached until it is destaged, and has no recorded digest. Turn it on
+	// where programs save such files one after another, and the link is wide. See journal/522-middling-saves-inline.md.
+
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`
 	// ScrubPeriod is the time in which a store reads all that it holds, in search of rot.

@@ -108,6 +108,7 @@ type Engine struct {
 	savesInBackground func() bool // tests that count saves turn it off
 	primaryClock      primaryClock
 	crowd             saveplan.Crowd
+	pace              saveplan.Pace
 
 	workers  *wait.Workers
 	vnodes   *vnodeTable

@@ -154,10 +154,14 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 	defer s.vnode.engine.crowd.Leave()
 	var history saveplan.History
 	for {
-		plan := saveplan.Make(s.facts(), history)
+		facts, began := s.facts(), s.vnode.engine.clock.Now()
+		plan := saveplan.Make(facts, history)
 		s.tried = true
 		reply, uploads, err := s.round(ctx, plan)
 		s.doubt.Note(err)
+		if facts.IsMiddling() && !errors.Is(err, metaclient.ErrBacklog) {
+			s.vnode.engine.pace.Note(began, s.vnode.engine.clock.Now(), err)
+		}
 		if creations, is := errors.AsType[*setback](err); is { // whether the bytes are kept too has yet to be judged
 			err = creations.cause
 		}
@@ -194,6 +198,7 @@ func (s *save) facts() saveplan.Facts {
 	}
 	if f.Nameable > 0 && (f.Unsent == 0 || f.Unsent > f.InlineLimit) { // asking takes the router's lock
 		f.PrimaryFar, _ = router.WherePrimaryIs()
+		f.MiddlingLimit = s.middlingLimit()
 	}
 	return f
 }
@@ -300,6 +305,9 @@ func (s *save) request(session *metaclient.Session, uploads []*wire.Upload) (*wi
 		return nil, locks.ErrLost
 	}
 	body := &wire.Save{Uploads: uploads, Edits: s.edits, Lease: s.lease, KeepMtime: d.keepsMtime}
+	if err := cutInline(body, session); err != nil {
+		return nil, err
+	}
 	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
 	s.asksStores = v.unasked != 0 && len(uploads) > 0 && d.demanded() == saveplan.Writer
 	body.AskStores = s.asksStores

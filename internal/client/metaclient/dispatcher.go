@@ -83,15 +83,16 @@ type dispatcher struct {
 	// onBacklog may hold back or refuse a change for which the backlog has no room.
 	onBacklog func(context.Context, *wire.Request) error
 
-	window      *limits.Pool // the cost of the changes in flight
-	backlog     backlog
-	abandoned   abandonedChanges
-	followed    followedLinks
-	sites       atomic.Uint32 // as a primary last said
-	epoch       atomic.Uint64 // likewise
-	inlineLimit atomic.Uint32 // likewise
-	wake        wait.Notifier // tells the watcher that calls are waiting
-	workers     sync.WaitGroup
+	window        *limits.Pool // the cost of the changes in flight
+	backlog       backlog
+	abandoned     abandonedChanges
+	followed      followedLinks
+	sites         atomic.Uint32 // as a primary last said
+	epoch         atomic.Uint64 // likewise
+	inlineLimit   atomic.Uint32 // likewise
+	middlingLimit atomic.Uint32 // likewise
+	wake          wait.Notifier // tells the watcher that calls are waiting
+	workers       sync.WaitGroup
 
 	mu       wait.Latch
 	closed   bool

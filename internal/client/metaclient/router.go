@@ -365,6 +365,9 @@ func (r *Router) Epoch() uint64 { return r.dispatcher.epoch.Load() }
 // InlineLimit returns how many bytes may go inline in a save, as a primary last said.
 func (r *Router) InlineLimit() int64 { return int64(r.dispatcher.inlineLimit.Load()) }
 
+// MiddlingLimit is InlineLimit for a longer save that gains a round trip by going inline. It is zero unless the primary has room to spare.
+func (r *Router) MiddlingLimit() int64 { return int64(r.dispatcher.middlingLimit.Load()) }
+
 // Writable returns the error with which a change would fail at once, if any.
 func (r *Router) Writable() error { return r.dispatcher.refusal() }
 

@@ -18,6 +18,7 @@ func (d *dispatcher) reconsider(now time.Time) {
 			d.onPrimary()
 		}
 		d.inlineLimit.Store(primary.availability.InlineLimit)
+		d.middlingLimit.Store(primary.availability.MiddlingLimit)
 	}
 	d.servers.noteOutages(now)
 	if d.servers.needsPathFinder() != nil {

@@ -65,6 +65,8 @@ type Controller struct {
 	limit atomic.Int64 // what clients are told
 	shut  atomic.Bool  // inline bytes are refused
 
+	middling middling
+
 	// Since the last tick.
 	offered, inlined atomic.Int64 // bytes of small saves, and those of them that were inline
 	quickest         atomic.Int64 // of the commits, in nanoseconds; zero if there was none
@@ -103,7 +105,13 @@ func (v *Controller) fit(linkRate float64) {
 // Take counts a change, and reports whether it may have inline bytes. A client may
 // not have heard the latest limit, so only an admission controller that is shut refuses.
 func (v *Controller) Take(req *wire.Request) bool {
-	for _, u := range wire.SaveIn(req).GetUploads() {
+	uploads := wire.SaveIn(req).GetUploads()
+	isMiddling := v.tuning.InlineMiddling && len(uploads) > 0 && int64(len(uploads[0].GetInline())) > v.tuning.InlineBytes
+	for _, u := range uploads {
+		if isMiddling {
+			v.middling.inlined.Add(int64(len(u.GetInline())))
+			continue
+		}
 		v.inlined.Add(int64(len(u.GetInline())))
 		bundled := u.GetReceiptsFollow() && u.GetSize() <= uint64(v.limit.Load()) // by its client's own choice
 		if u.GetSize() <= uint64(v.tuning.InlineBytes) && !bundled {
@@ -197,6 +205,8 @@ func (v *Controller) Adjust(elapsed time.Duration, c Conditions) {
 	}
 	v.limit.Store(min(max(limit, tinyInline), v.most))
 	v.shut.Store(!c.CanDestage || v.most == 0)
+	idle := limit >= v.most && !queued && c.FullLinkRate == 0 && v.offeredRate < v.rate/lightShare && c.Undestaged < destageBacklog/2
+	v.middling.adjust(elapsed, idle && v.tuning.InlineMiddling, v.rate)
 }
 
 // Limit returns the most bytes that should go inline in one save.

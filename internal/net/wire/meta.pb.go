@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -561,7 +562,10 @@ type Availability struct {
 	LeftOut     bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the membership has dropped it, so waiting will not help
 	Position    *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
 	InlineLimit uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to go inline in one save
-	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
+	// PRIMARY only: the same for a longer save that gains a round trip by it, while the journal has room to spare.
+	// Such a save is cut into several uploads.
+	MiddlingLimit uint32 `protobuf:"varint,70,opt,name=middling_limit,json=middlingLimit,proto3" json:"middling_limit,omitempty"`
+	Full          bool   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"` // PRIMARY only: it refuses new files for want of space
 	// STALE only: the other server at its site has a newer journal, and is running or may
 	// only be restarting. It is worth waiting for.
 	Lagging     bool     `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
@@ -656,6 +660,13 @@ func (x *Availability) GetPosition() *Position {
 func (x *Availability) GetInlineLimit() uint32 {
 	if x != nil {
 		return x.InlineLimit
+	}
+	return 0
+}
+
+func (x *Availability) GetMiddlingLimit() uint32 {
+	if x != nil {
+		return x.MiddlingLimit
 	}
 	return 0
 }
@@ -6081,7 +6092,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xc7\x04\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xee\x04\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -6090,7 +6101,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x19\n" +
 	"\bleft_out\x18\x06 \x01(\bR\aleftOut\x12/\n" +
 	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
-	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12\x12\n" +
+	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12%\n" +
+	"\x0emiddling_limit\x18F \x01(\rR\rmiddlingLimit\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
 	"\alagging\x182 \x01(\bR\alagging\x12 \n" +
 	"\vcheckpoints\x185 \x03(\x04R\vcheckpoints\x12*\n" +

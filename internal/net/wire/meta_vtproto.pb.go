@@ -7,10 +7,11 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -134,6 +135,7 @@ func (m *Availability) CloneVT() *Availability {
 	r.LeftOut = m.LeftOut
 	r.Position = m.Position.CloneVT()
 	r.InlineLimit = m.InlineLimit
+	r.MiddlingLimit = m.MiddlingLimit
 	r.Full = m.Full
 	r.Lagging = m.Lagging
 	r.DiskHungSeconds = m.DiskHungSeconds
@@ -2383,6 +2385,9 @@ func (this *Availability) EqualVT(that *Availability) bool {
 		return false
 	}
 	if this.Marooned != that.Marooned {
+		return false
+	}
+	if this.MiddlingLimit != that.MiddlingLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6267,6 +6272,13 @@ func (m *Availability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MiddlingLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MiddlingLimit))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Marooned {
 		i--
@@ -12608,6 +12620,9 @@ func (m *Availability) SizeVT() (n int) {
 	if m.Marooned {
 		n += 3
 	}
+	if m.MiddlingLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MiddlingLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16232,6 +16247,25 @@ func (m *Availability) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Marooned = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MiddlingLimit", wireType)
+			}
+			m.MiddlingLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MiddlingLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

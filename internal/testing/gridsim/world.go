@@ -42,6 +42,7 @@ func drawWorld(deck []faults.Fault) world {
 	t.CacheBytes = oneOf[int64](1<<20, 8<<20, 8<<20)
 	t.JournalBytes = oneOf[int64](128<<10, 1<<20, 256<<20)
 	t.InlineBytes = oneOf[int64](0, 1<<10, 64<<10)
+	t.InlineMiddling = t.CacheBytes > 1<<20
 	t.Grace = oneOf(5*time.Second, t.Grace)
 	t.OrphanGrace = t.Grace
 	t.StoreGoneAfter = oneOf(20*time.Second, t.StoreGoneAfter)

@@ -35,14 +35,22 @@ type Facts struct {
 	Crowded  bool  // the client is at the site without the primary, and has many saves under way
 
 	InlineLimit int64 // the most that the primary takes inline
-	BothSites   bool  // both are in sync
-	PrimaryFar  bool  // the primary is at another place than this client
-	Protocol8   bool  // any blob may be named, and not only a save's one blob of up to sizes.Middling
+	// MiddlingLimit is the same for this save, if it is longer, and the primary and the paths have room to spare.
+	MiddlingLimit int64
+	BothSites     bool // both are in sync
+	PrimaryFar    bool // the primary is at another place than this client
+	Protocol8     bool // any blob may be named, and not only a save's one blob of up to sizes.Middling
 }
 
 // ReceiptsMayFollow reports whether a request may set out before its receipts exist.
 // Beside the primary there is no time to gain: the receipts pass the client on their way.
 func (f Facts) ReceiptsMayFollow() bool { return f.BothSites && f.PrimaryFar }
+
+// IsMiddling reports whether a save has one buffer that is yet to set out, and is not small.
+func (f Facts) IsMiddling() bool { return f.Buffers == 1 && f.Unsent > max(f.InlineLimit, small) }
+
+// small is the default of inline_bytes.
+const small = 64 << 10
 
 // A History is what the earlier rounds of an attempt have shown. The first round's is the zero History.
 type History struct {
@@ -67,7 +75,7 @@ func Make(f Facts, h History) Plan {
 	// At the far site the stores are about as quick as the journal, and in bundles they cost the grid far less.
 	case fits && f.Crowded && f.BothSites && !f.Attrs:
 		route = Named
-	case fits:
+	case fits, f.IsMiddling() && f.Unsent <= f.MiddlingLimit && f.BothSites && !f.Attrs:
 		route = Inline
 	case f.Nameable > 0 && f.ReceiptsMayFollow() && (f.Protocol8 || f.Buffers == 1 && f.Nameable <= sizes.Middling):
 		route = Named

@@ -16,6 +16,7 @@ func TestMake(t *testing.T) {
 		change(&f)
 		return f
 	}
+	invited := func(f *Facts) { f.Unsent, f.MiddlingLimit = 200<<10, 256<<10 }
 	small := func(f *Facts) { f.Unsent = limit }
 	smallWithAttrs := func(f *Facts) { f.Unsent, f.Attrs = limit, true }
 	for name, row := range map[string]struct {
@@ -26,6 +27,9 @@ func TestMake(t *testing.T) {
 		"small":                       {far(small), History{}, Plan{Route: Inline}},
 		"small, refused":              {far(small), History{Refused: true}, Plan{Route: Uploaded}},
 		"medium":                      {far(func(*Facts) {}), History{}, Plan{Route: Named}},
+		"medium, invited":             {far(invited), History{}, Plan{Route: Inline}},
+		"medium, invited and refused": {far(invited), History{Refused: true}, Plan{Route: Uploaded}},
+		"medium, invited at one site": {far(func(f *Facts) { invited(f); f.BothSites = false }), History{}, Plan{Route: Uploaded}},
 		"medium, refused":             {far(func(*Facts) {}), History{Refused: true}, Plan{Route: Uploaded}},
 		"medium, beside the primary":  {far(func(f *Facts) { f.PrimaryFar = false }), History{}, Plan{Route: Uploaded}},
 		"medium, at one site":         {far(func(f *Facts) { f.BothSites = false }), History{}, Plan{Route: Uploaded}},

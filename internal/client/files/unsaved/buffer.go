@@ -168,12 +168,15 @@ func (buf *Buffer) Offer(session *metaclient.Session) (*wire.Upload, error) {
 	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
 }
 
+// ErrRotten means that a buffer's bytes no longer have the checksum of those that were appended.
+var ErrRotten = wire.Errorf(wire.Damaged, "written bytes changed on this machine before they were stored; check its memory, and the spool's disk")
+
 // check fails if the stores were sent other bytes than were appended.
 func (buf *Buffer) check(stored *wire.Upload) error {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if stored.Size != uint64(buf.size) || stored.Checksum != buf.checksum {
-		return wire.Errorf(wire.Damaged, "written bytes changed on this machine before they were stored; check its memory, and the spool's disk")
+		return ErrRotten
 	}
 	return nil
 }

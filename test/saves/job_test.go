@@ -17,7 +17,7 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-var rate = flag.Int("rate", 8000, "how many saves fall due each second in BenchmarkAJobsStart")
+var rate = flag.Int("rate", 8000, "how many saves fall due each second in BenchmarkAJobsStart and BenchmarkTheStores")
 
 const jobWriters = 1024
 
@@ -114,14 +114,14 @@ func BenchmarkAJobsStart(b *testing.B) {
 		b.ReportMetric(1e6*(spentBy(g, word)-seconds)/float64(b.N), word+"-µs")
 	}
 	for name, part := range map[string][]time.Duration{"first-quarter": j.took[:*rate/4], "first-second": j.took[:*rate], "later": j.took[*rate:]} {
-		b.ReportMetric(p99(part), name+"-p99-ms")
+		b.ReportMetric(quantile(part, 0.99), name+"-p99-ms")
 	}
 	if err := j.check(); err != nil {
 		b.Fatal(err)
 	}
 }
 
-// p99 is in milliseconds.
-func p99(times []time.Duration) float64 {
-	return slices.Sorted(slices.Values(times))[len(times)*99/100].Seconds() * 1e3
+// quantile is in milliseconds.
+func quantile(times []time.Duration, q float64) float64 {
+	return slices.Sorted(slices.Values(times))[int(float64(len(times))*q)].Seconds() * 1e3
 }

@@ -25,9 +25,9 @@ import (
 )
 
 var (
-	clients = flag.Int("clients", 24, "how many clients BenchmarkThePrimary has")
+	clients = flag.Int("clients", 24, "how many clients BenchmarkThePrimary and BenchmarkTheStores have")
 	writers = flag.Int("writers", 3072, "how many saves BenchmarkThePrimary keeps in flight")
-	profile = flag.String("primary-profile", "", "a file for a profile of the primary's first 5 s in BenchmarkThePrimary")
+	profile = flag.String("server-profile", "", "a file for a profile of the primary's first 5 s in BenchmarkThePrimary, or of a store's in BenchmarkTheStores")
 	flags   = flag.String("up", "", "further flags for `twinfs up`")
 )
 
@@ -168,7 +168,7 @@ func BenchmarkThePrimary(b *testing.B) {
 	b.ReportMetric(1e6*(ownAfter-own)/float64(b.N), "primary-µs")
 	b.ReportMetric(1e6*(sequencerAfter-sequencer)/float64(b.N), "sequencer-µs")
 	b.ReportMetric(1e6*(followersAfter-followers)/float64(b.N), "followers-µs")
-	b.ReportMetric(p99(slices.Concat(waits...)), "p99-ms")
+	b.ReportMetric(quantile(slices.Concat(waits...), 0.99), "p99-ms")
 	if err := profiling.Wait(); err != nil {
 		b.Fatal(err)
 	}

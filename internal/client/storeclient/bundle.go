@@ -46,9 +46,9 @@ func (r *run) choose(from []candidate) *wire.StoreInfo {
 	return store
 }
 
-// mayGather reports whether a request may wait for others. A second hop comes in a bundle already.
+// mayGather reports whether a request may wait for others. So may a second hop: each of many clients brings a store only a put or two.
 func mayGather(req *wire.StoreRequest) bool {
-	return req.Put != nil && req.Put.Header.Forward != nil && len(req.Put.Chunk.Data) <= maxBundled
+	return req.Put != nil && len(req.Put.Chunk.Data) <= maxBundled
 }
 
 // ForwardPuts is for a store: it makes the second hop of some small uploads, which all name the same store, and

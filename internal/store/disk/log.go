@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +15,12 @@ import (
 const (
 	maxJobRecords = 4096
 	groupBytes    = 2 << 20 // a group takes no more jobs once it is this large
+
+	// While at least busyJobs come in each busySpan, frames are frameGap apart. A frame costs a sync, and a message
+	// to each store and server that waits, however little it holds. No lone writer comes near that rate.
+	// See journal/523-stores-under-many-small-puts.md.
+	busyJobs, busySpan = 48, 32 * time.Millisecond
+	frameGap           = time.Millisecond
 )
 
 // A job is some records on their way into the log. The log fills in the serials of
@@ -110,11 +117,12 @@ func (l *packLog) suspend() {
 	l.serials.suspend()
 }
 
-// commitGroups commits, as one frame, whatever arrived during the last sync. It
-// never waits for a group to fill. Background jobs get the room that others leave,
+// commitGroups commits, as one frame, whatever arrived during the last sync. It waits
+// for a group to fill only while jobs come thick and fast. Background jobs get the room that others leave,
 // and one place in any case.
 func (l *packLog) commitGroups() {
 	defer close(l.stopped)
+	var pace framePace
 	for {
 		var first *job
 		select {
@@ -135,8 +143,28 @@ func (l *packLog) commitGroups() {
 		for owed := !first.background; (owed || size < groupBytes) && len(l.background) > 0; owed = false {
 			take(l.background)
 		}
+		next := pace.next(time.Now(), len(group), size >= groupBytes)
 		l.commit(group)
+		time.Sleep(time.Until(next))
 	}
+}
+
+// A framePace counts the jobs of the present span, and remembers whether the last was busy.
+type framePace struct {
+	since   time.Time
+	jobs    int
+	wasBusy bool
+}
+
+// next is told of a frame as it begins, and returns when the next one may.
+func (p *framePace) next(now time.Time, jobs int, full bool) time.Time {
+	if age := now.Sub(p.since); age >= busySpan {
+		*p = framePace{since: now, wasBusy: p.jobs >= busyJobs && age < 2*busySpan}
+	}
+	if p.jobs += jobs; p.wasBusy && !full {
+		return now.Add(frameGap)
+	}
+	return now
 }
 
 func (l *packLog) commit(group []*job) {

@@ -27,6 +27,7 @@ import (
 var (
 	clients = flag.Int("clients", 24, "how many clients BenchmarkThePrimary and BenchmarkTheStores have")
 	writers = flag.Int("writers", 3072, "how many saves BenchmarkThePrimary keeps in flight")
+	reads   = flag.Int("reads", 0, "how many look-ups follow each save in BenchmarkThePrimary; with any, half the clients are at the other site")
 	profile = flag.String("server-profile", "", "a file for a profile of the primary's first 5 s in BenchmarkThePrimary, or of a store's in BenchmarkTheStores")
 	flags   = flag.String("up", "", "further flags for `twinfs up`")
 )
@@ -93,17 +94,30 @@ func (w writer) save(ctx context.Context, from *receipts, number int64) error {
 	ino := session.NewIno()
 	u := from.upload(ino, session.NewBlob())
 	_, err = w.create(ctx, &wire.Create{
-		Name: fmt.Appendf(nil, "out-%08d", number), Ino: ino, Mode: syscall.S_IFREG | 0o666, Umask: 0o22, Answered: true,
+		Name: nameOf(number), Ino: ino, Mode: syscall.S_IFREG | 0o666, Umask: 0o22, Answered: true,
 		Save: &wire.Save{Brief: true, Uploads: []*wire.Upload{u}, Edits: []*wire.Edit{{Length: u.Size}}, Lease: &wire.RangeLease{Id: 7, Last: true}},
 	})
 	return err
 }
 
+// lookUp asks a server for a file that has been saved.
+func (w writer) lookUp(ctx context.Context, number int64) error {
+	op := &wire.Lookup{Dir: w.dir, Names: [][]byte{nameOf(number)}}
+	_, err := w.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Lookup{Lookup: op}})
+	return err
+}
+
+func nameOf(number int64) []byte { return fmt.Appendf(nil, "out-%08d", number) }
+
 func startWriters(b *testing.B, g *gridtest.Grid) []writer {
 	all := make([]writer, *writers)
 	group, ctx := errgroup.WithContext(b.Context())
 	for first := range *clients {
-		router := metaclient.New(metaclient.Options{Dialer: g.Dialer(gridtest.North)})
+		site := gridtest.North
+		if *reads > 0 && first%2 == 1 {
+			site = gridtest.South
+		}
+		router := metaclient.New(metaclient.Options{Dialer: g.Dialer(site)})
 		b.Cleanup(func() { router.Close() })
 		top, err := writer{router, &wire.Ref{Ino: wire.RootIno}}.mkdir(ctx, fmt.Sprint("job-", first))
 		if err != nil {
@@ -151,10 +165,15 @@ func BenchmarkThePrimary(b *testing.B) {
 	waits, began := make([][]time.Duration, len(all)), time.Now()
 	for i, w := range all {
 		group.Go(func() (err error) {
+			var made []int64
 			for n := saved.Add(1); n <= int64(b.N) && err == nil; n = saved.Add(1) {
 				sent := time.Now()
 				err = w.save(ctx, from, n)
 				waits[i] = append(waits[i], time.Since(sent))
+				made = append(made, n)
+				for read := 0; read < *reads && err == nil; read++ {
+					err = w.lookUp(ctx, made[rand.IntN(len(made))])
+				}
 			}
 			return err
 		})
@@ -164,6 +183,7 @@ func BenchmarkThePrimary(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(b.N)/time.Since(began).Seconds(), "saves/s")
+	b.ReportMetric(float64(b.N*(1+*reads))/time.Since(began).Seconds(), "operations/s")
 	ownAfter, sequencerAfter, followersAfter := spent()
 	b.ReportMetric(1e6*(ownAfter-own)/float64(b.N), "primary-µs")
 	b.ReportMetric(1e6*(sequencerAfter-sequencer)/float64(b.N), "sequencer-µs")

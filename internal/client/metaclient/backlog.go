@@ -22,6 +22,8 @@ const (
 	// The room grows to the bytes that were committed in one drainPeriod. Only changes that were prompt
 	// count, since those that end together after a stall say nothing of the path.
 	drainPeriod, promptChange = 250 * time.Millisecond, 500 * time.Millisecond
+	// One long change that took under swiftChange shows that the path would carry twice as much in a moment. That is believed for swiftLasts.
+	swiftChange, swiftLasts = 100 * time.Millisecond, 10 * time.Second
 )
 
 // ErrBacklog refuses a save that would take a deferred creation or deferred attributes into a backlog.
@@ -34,6 +36,9 @@ type backlog struct {
 	bytes   int
 	period  time.Time // when the present one began
 	drained [2]int    // in that period, and the one before
+
+	swift   int // the last such change's bytes
+	swiftAt time.Time
 }
 
 // hasRoom reports whether so many more bytes would soon be at the primary.
@@ -50,7 +55,22 @@ func (b *backlog) room() int {
 	case age >= drainPeriod:
 		b.period, b.drained = b.period.Add(drainPeriod), [2]int{0, b.drained[0]}
 	}
-	return max(leastRoom, b.drained[0], b.drained[1])
+	if b.swift > 0 && time.Since(b.swiftAt) >= swiftLasts {
+		b.swift = 0
+	}
+	return max(leastRoom, b.drained[0], b.drained[1], 2*b.swift)
+}
+
+// noteLong is for a change that has been answered, so that a writer of middling files keeps its room through a pause.
+func (b *backlog) noteLong(size int, took time.Duration) {
+	if size <= leastRoom {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.swift, b.swiftAt = 0, time.Now(); took < swiftChange {
+		b.swift = size
+	}
 }
 
 // add counts a change, and reports whether there was room for it.

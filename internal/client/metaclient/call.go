@@ -125,6 +125,9 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 	if c.class == wire.Change {
 		c.took, c.synced = time.Since(c.started), d.changes.lastSync
 		d.changes.retire(c)
+		if reply != nil && !c.withdrawn {
+			d.backlog.noteLong(c.size, c.took)
+		}
 		if err == nil && !c.withdrawn {
 			d.followed.forget(c.req.Caller, c.followed)
 		}

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
@@ -117,21 +117,46 @@ func removePrivileged(reply *wire.Reply, caller *wire.Caller) {
 // remounts finds out whether the mount has been made read-only, which the kernel does not tell it.
 // Hundreds of changes may ask at once, and share one reading of the table of mounts that began after they all asked.
 type remounts struct {
-	asked atomic.Uint64
+	mu   sync.Mutex
+	next *tableReading // that has not begun
 
-	mu       sync.Mutex
-	answered uint64
+	turn   sync.Mutex // held by the one who is to make it
+	rested time.Time  // when it may begin
+}
+
+type tableReading struct {
+	done     chan struct{}
 	readOnly bool
 }
 
+// restFactor keeps the readings to about a quarter of a core. With no rest they took a whole one.
+const restFactor = 3
+
 func (r *remounts) isReadOnly(dir string) bool {
-	turn := r.asked.Add(1)
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.answered < turn {
-		r.answered = r.asked.Load()
-		m, _ := MountedOn(dir)
-		r.readOnly = m.allReadOnly
+	reading, isFirst := r.next, r.next == nil
+	if isFirst {
+		reading = &tableReading{done: make(chan struct{})}
+		r.next = reading
 	}
-	return r.readOnly
+	r.mu.Unlock()
+	if isFirst {
+		r.read(dir, reading)
+	}
+	<-reading.done
+	return reading.readOnly
+}
+
+func (r *remounts) read(dir string, reading *tableReading) {
+	const longestRest = 5 * time.Millisecond
+	defer close(reading.done)
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	time.Sleep(time.Until(r.rested))
+	r.mu.Lock()
+	r.next = nil
+	r.mu.Unlock()
+	began := time.Now()
+	m, _ := MountedOn(dir)
+	reading.readOnly, r.rested = m.allReadOnly, time.Now().Add(min(restFactor*time.Since(began), longestRest))
 }

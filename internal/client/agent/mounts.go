@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -49,8 +50,9 @@ func parseTable(text string) (t Table) {
 		}
 		m.ReadOnly = m.allReadOnly || strings.HasPrefix(fields[5], "ro")
 		for _, option := range options {
-			if m.Twinfs {
-				_, _ = fmt.Sscanf(option, "user_id=%d", &m.owner) // only one matches
+			if number, is := strings.CutPrefix(option, "user_id="); is && m.Twinfs {
+				owner, _ := strconv.ParseUint(number, 10, 32) // the kernel wrote it
+				m.owner = uint32(owner)
 			}
 		}
 		t = append(t, m)

@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -162,7 +163,8 @@ func (c *call) blankInode(dir *inode, kind uint32, op *wire.Create) (*inode, err
 		}
 		n.mode, n.target = kind|0o777, op.Target
 	case typeBlock, typeChar:
-		if !c.who.Root() {
+		// As in Linux, anyone may make the device that a rootless container's overlay takes for a whiteout.
+		if isWhiteout := kind == typeChar && op.Rdev == 0 && gate.Retired(c.r); !c.who.Root() && !isWhiteout {
 			return nil, wire.NotPermitted
 		}
 		n.rdev = op.Rdev

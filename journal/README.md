@@ -352,3 +352,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [531. Lanes leave gRPC](531-lanes-leave-grpc.md). A frame for each whole message, under the same TLS and limits.
 - [532. A tree hash for long blobs](532-a-tree-hash.md). BLAKE3, and how old pedigrees still judge old blobs.
 - [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.
+- [561. A data set at the centre](561-a-data-set-at-the-centre.md).
+- [562. Commands in a container](562-commands-in-a-container.md).

@@ -13,7 +13,6 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -60,7 +59,7 @@ func startServers(t *testing.T) *testgrid.Grid {
 // startMount serves a fakeMachine, once the servers take changes.
 func startMount(t *testing.T, g *testgrid.Grid) *fakeMachine {
 	dialer := g.Dialer(config.Admin)
-	o := Options{Sites: g.Sites, Protected: ProtectAll, Agent: agent.Address{Socket: "the agent's socket"}, Log: slog.New(slog.DiscardHandler)}
+	o := Options{Sites: g.Sites, Protected: ProtectAll, Log: slog.New(slog.DiscardHandler)}
 	o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: MetadataCache})
 	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(t.TempDir()), RootIsOpen: true})
 	eventually(t, "the servers", func() bool {

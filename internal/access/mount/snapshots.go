@@ -166,8 +166,8 @@ func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
 	switch value := n.stateXattr(c, a, name, room, n.isStale() || name == staleXattr && n.mayBeThawed(c)); {
 	case value != nil:
 		return value, nil
-	case s.fs.agentXattr(name) != nil:
-		return s.fs.agentXattr(name), nil
+	case s.fs.agent.Has(name):
+		return agentXattr(c, name)
 	case s.fs.frozen.supportsNo(name):
 		return nil, errno(unix.ENOTSUP)
 	case name == sitesXattr:

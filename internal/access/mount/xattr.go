@@ -50,8 +50,8 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		return falseCapabilities, nil
 	case name == capabilityXattr:
 		return nil, errno(unix.ENODATA)
-	case l.fs.agentXattr(name) != nil:
-		return l.fs.agentXattr(name), nil
+	case l.fs.agent.Has(name):
+		return agentXattr(c, name)
 	}
 	c.fs.untold.beginGetXattr(c, name, room)
 	if name == staleXattr { // which tells of a stale path itself
@@ -67,15 +67,9 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 	return value, cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }
 
-// agentXattr returns nil for an attribute that does not lead commands to the mount.
-func (fs *fileSystem) agentXattr(name string) []byte {
-	switch name {
-	case agent.SocketXattr:
-		return []byte(fs.agent.Socket)
-	case agent.SecretXattr:
-		return []byte(fs.agent.Secret)
-	}
-	return nil
+// agentXattr answers for an attribute that leads commands to the mount.
+func agentXattr(c *call, name string) ([]byte, error) {
+	return c.fs.agent.Xattr(c, agent.Process{PID: c.from.Pid, UID: c.from.Uid, GID: c.from.Gid}, name)
 }
 
 func getStoredXattr(c *call, n *node, name string) ([]byte, error) {

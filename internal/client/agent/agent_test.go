@@ -59,8 +59,8 @@ func TestA25TheSocketsNameLetsNobodyIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	for secret, want := range map[string]string{"": "403", s.Address().Socket: "403", s.Address().Secret: "405"} {
-		c := &Client{socket: s.Address().Socket, secret: secret}
+	for secret, want := range map[string]string{"": "403", s.socket: "403", s.secret: "405"} {
+		c := &Client{socket: s.socket, secret: secret}
 		c.speak(nil)
 		// No path takes this method, so one who is let in is told that.
 		if _, err := c.call(t.Context(), http.MethodPut, requestPath, nil); err == nil || !strings.Contains(err.Error(), want) {

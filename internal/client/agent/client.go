@@ -31,6 +31,7 @@ type Client struct {
 	secret string
 	web    *http.Client
 
+	contained    bool     // in another user namespace than the mount's
 	translations sync.Map // see ids.go
 }
 
@@ -51,6 +52,8 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	if err := json.Unmarshal(body, &c.Session); err != nil {
 		return nil, err
 	}
+	own, mounts := ownNamespace(), c.Numbering.Namespace
+	c.contained = own != "" && mounts != "" && own != mounts
 	return c, nil
 }
 
@@ -81,7 +84,11 @@ func (c *Client) speak(protocols *http.Protocols) {
 	c.web = &http.Client{Transport: &http.Transport{
 		Protocols: protocols, MaxConnsPerHost: clientConnections, MaxIdleConnsPerHost: clientConnections, DisableCompression: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", c.socket)
+			conn, err := new(net.Dialer).DialContext(ctx, "unix", c.socket)
+			if errors.Is(err, unix.ECONNREFUSED) {
+				return c.haveMountCall(ctx)
+			}
+			return conn, err
 		},
 	}}
 }

@@ -64,17 +64,31 @@ func (c *Client) translate(to string, id uint32) (uint32, bool) {
 	return t.ID, t.Found
 }
 
+func (c *Client) toGrid(kind string, local uint32, question string) (uint32, bool) {
+	if outside, found := c.cross(kind, local, true); found {
+		return c.translate(question, outside)
+	}
+	return 0, false
+}
+
+func (c *Client) toLocal(kind string, grid uint32, question string) (uint32, bool) {
+	if outside, found := c.translate(question, grid); found {
+		return c.cross(kind, outside, false)
+	}
+	return 0, false
+}
+
 // GridUID returns the grid's number for one of this machine's users, as the mount has it.
-func (c *Client) GridUID(local uint32) (uint32, bool) { return c.translate("grid-uid", local) }
+func (c *Client) GridUID(local uint32) (uint32, bool) { return c.toGrid("user", local, "grid-uid") }
 
 // GridGID is GridUID for a group.
-func (c *Client) GridGID(local uint32) (uint32, bool) { return c.translate("grid-gid", local) }
+func (c *Client) GridGID(local uint32) (uint32, bool) { return c.toGrid("group", local, "grid-gid") }
 
 // LocalUID is the inverse of GridUID.
-func (c *Client) LocalUID(grid uint32) (uint32, bool) { return c.translate("local-uid", grid) }
+func (c *Client) LocalUID(grid uint32) (uint32, bool) { return c.toLocal("user", grid, "local-uid") }
 
 // LocalGID is the inverse of GridGID.
-func (c *Client) LocalGID(grid uint32) (uint32, bool) { return c.translate("local-gid", grid) }
+func (c *Client) LocalGID(grid uint32) (uint32, bool) { return c.toLocal("group", grid, "local-gid") }
 
 // ShownOwner returns the number that a stat on the mount gives for one of the grid's, which may be a stand-in. The kind is "user" or "group".
 func (c *Client) ShownOwner(kind string, grid int) (int, error) {
@@ -82,14 +96,15 @@ func (c *Client) ShownOwner(kind string, grid int) (int, error) {
 	if !found {
 		return 0, fmt.Errorf("the mount on %s does not say how it shows the %s %d; mount it again", c.Mount.Dir, kind, grid)
 	}
+	shown, _ = c.cross(kind, shown, false)
 	return int(shown), nil
 }
 
 // WrittenOwner is the inverse of ShownOwner: it returns what a chown or an ACL on the mount would mean by a number.
 func (c *Client) WrittenOwner(kind string, local uint32) (uint32, error) {
-	grid, found := c.translate("grid-"+kind[:1]+"id", local) // a mount of release 0.4.0 answers only this
+	grid, found := c.toGrid(kind, local, "grid-"+kind[:1]+"id") // a mount of release 0.4.0 answers only this
 	if !found {
-		grid, found = c.translate("written-"+kind, local)
+		grid, found = c.toGrid(kind, local, "written-"+kind)
 	}
 	if !found {
 		return 0, fmt.Errorf("the grid does not know this machine's %s %d; give one of the grid's names, or ask its administrator to map that %[1]s", kind, local)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,11 +51,13 @@ type Options struct {
 
 // A Server answers on one socket.
 type Server struct {
-	o       Options
-	socket  string
-	secret  string
-	web     *http.Server
-	serving sync.WaitGroup
+	o        Options
+	socket   string
+	secret   string
+	web      *http.Server
+	serving  sync.WaitGroup
+	listener listener
+	called   *called
 
 	guarded    atomic.Pointer[Guards]
 	signatures signatures
@@ -90,17 +93,38 @@ func Start(o Options) (*Server, error) {
 		},
 	}
 	places := limits.NewPool(0, func(auth.Role) limits.Limit { return limits.Limit{Person: userConnections} })
-	s.serving.Go(func() {
-		_ = s.web.Serve(listener{socket, o.AllowOther, places}) // it ends with Close
-	})
+	s.listener, s.called = listener{socket, o.AllowOther, places}, newCalled()
+	for _, l := range []net.Listener{s.listener, s.called} {
+		s.serving.Go(func() {
+			_ = s.web.Serve(l) // it ends with Close
+		})
+	}
 	return s, nil
 }
 
-// An Address is the values for SocketXattr and SecretXattr.
-type Address struct{ Socket, Secret string }
+// An Address answers for the attributes by which commands find a Server. The zero value has none.
+type Address struct{ server *Server }
 
 // Address returns what the mount is to show.
-func (s *Server) Address() Address { return Address{s.socket, s.secret} }
+func (s *Server) Address() Address { return Address{s} }
+
+// Has reports whether an attribute is one of those.
+func (a Address) Has(attribute string) bool {
+	return a.server != nil && strings.HasPrefix(attribute, SocketXattr)
+}
+
+// Xattr returns its value, for the thread that the kernel says is asking.
+func (a Address) Xattr(ctx context.Context, from Process, attribute string) ([]byte, error) {
+	switch {
+	case attribute == SocketXattr:
+		return []byte(a.server.socket), nil
+	case attribute == SecretXattr:
+		return []byte(a.server.secret), nil
+	case strings.HasPrefix(attribute, callBackXattr):
+		return nil, a.server.callBack(ctx, from, attribute)
+	}
+	return nil, wire.NoAttribute
+}
 
 // requireSecret keeps out those whom the directories above the mount do. A drain gives no access, and has its own rule.
 func (s *Server) requireSecret(next http.Handler) http.Handler {
@@ -143,7 +167,7 @@ func (s *Server) session(w http.ResponseWriter, r *http.Request) {
 	}
 	json.NewEncoder(w).Encode(Session{
 		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid, Sites: s.o.Dialer.Grid.Sites[:],
-		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(), Refusal: refusal,
+		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(), Refusal: refusal, Numbering: numberingOf(processOf(r).PID),
 	})
 }
 
@@ -226,15 +250,21 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		user, err := peerOf(c)
-		who := limits.User(user.UID)
-		if admitted := err == nil && (l.allowOther || int(user.UID) == os.Geteuid()); admitted {
-			if l.places.TryAcquire(who, 1) {
-				return &connection{c, user, sync.OnceFunc(func() { l.places.Release(who, 1) })}, nil
-			}
+		if user, err := peerOf(c); err == nil && l.admits(user.UID) {
+			return l.admitted(c, user), nil
 		}
 		c.Close()
 	}
+}
+
+// admits takes one of a user's places, if the user may have it.
+func (l listener) admits(uid uint32) bool {
+	return (l.allowOther || int(uid) == os.Geteuid()) && l.places.TryAcquire(limits.User(uid), 1)
+}
+
+// admitted returns a connection that gives the place back when it is closed.
+func (l listener) admitted(c net.Conn, user localUser) net.Conn {
+	return &connection{c, user, sync.OnceFunc(func() { l.places.Release(limits.User(user.UID), 1) })}
 }
 
 func (c *connection) Close() error {

@@ -190,7 +190,7 @@ func (s *shelf) patiently(work func() error) error {
 	}
 	s.stuck.Add(1)
 	s.tasks.Go(func() {
-		<-outcome
+		s.check(<-outcome)
 		s.stuck.Add(-1)
 	})
 	return errSlowDisk

@@ -58,6 +58,9 @@ func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 		var refresher sync.WaitGroup
 		defer refresher.Wait()
 		refresher.Go(func() { o.IDs.Run(ctx, m.log) })
+		if m.Site == lab.Centre && len(grid.Relays) > 0 {
+			refresher.Go(func() { keepPinning(ctx, dialer, m.log) })
+		}
 		mount.ServeKernel(o, l.kernel, func(handlers fuse.RawFileSystem) mount.Kernel {
 			l.kernel.Attach(handlers)
 			return l.kernel

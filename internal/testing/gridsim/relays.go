@@ -2,10 +2,15 @@ package gridsim
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/relaynode"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
@@ -41,4 +46,23 @@ func (c *cluster) startRelays(ctx context.Context, mount *machine) error {
 		mount.NoRouteOut = true
 	}
 	return nil
+}
+
+// keepPinning pins the checker's files and releases them, until ctx ends. A pin may fail in any fault.
+// What matters is that the centre's reads, which are checked, then come from pinned blocks and their leaves.
+func keepPinning(ctx context.Context, dialer *transport.Dialer, log *slog.Logger) {
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{})
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	for wait.Sleep(ctx, rand.N(20*time.Second)) {
+		top, err := c.Find(ctx, checkDir, false)
+		if err == nil && oneOf(true, true, false) {
+			_, err = top.Pin(ctx, oneOf(10*time.Second, time.Hour), func(*client.Entry, error) {})
+		} else if err == nil {
+			_, err = c.Release(ctx, top.Path())
+		}
+		log.Info("pinned or released", "error", err)
+	}
 }

@@ -346,4 +346,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
 - [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
 - [458. Starved servers](458-starved-servers.md).
+- [570. Breaking the path of bytes and the slow machines](570-breaking-bytes-and-slow-machines.md). No loss; a gauge that the merge dropped; two judges and a test are mended.
 - [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.

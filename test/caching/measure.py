@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times reading at a centre, on a grid that it starts and removes.
 
-usage: measure.py TWINFS snapshot TREE | immutable TREE | freeze FILES DIRS | busy | huge ENTRIES... | shuffled
+usage: measure.py TWINFS snapshot TREE | immutable TREE | large FILES DIRS TWINFS-TEST | busy | huge ENTRIES... | shuffled
 
 TREE is a folder that has a copy of the package numpy, for the Python that runs this.
 """
@@ -10,6 +10,7 @@ import multiprocessing
 import multiprocessing.synchronize
 import os
 import random
+import re
 import shutil
 import socket
 import statistics
@@ -149,16 +150,26 @@ def immutable(mounts: Path, tree: str) -> None:
             subprocess.run(["umount", bound], check=True)
 
 
-def freeze(mounts: Path, files: str, dirs: str) -> None:
+def large(mounts: Path, files: str, dirs: str, tester: str) -> None:
+    """Freezes, thaws and reports on a tree of old files. Then saves are timed while a fifth of it is read, first with its reads noted."""
     with tempfile.TemporaryDirectory() as source:
         for i in range(int(files) // 10):
-            os.makedirs(f"{source}/d{i % max(int(dirs) // 10, 1)}", exist_ok=True)
-            os.mknod(f"{source}/d{i % max(int(dirs) // 10, 1)}/result-{i:09}.dat")
+            path = Path(f"{source}/d{i % (int(dirs) // 10)}/result-{i:09}.dat")
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(b"x")
         (mounts / "northgate/tree").mkdir()
         for tenth in range(10):
-            twinfs("cp", "-r", source, f"twinfs:/tree/{tenth}")
-    for _ in range(3):
-        print("on, off, ms:", *(f"{shell_ms(f'{sys.argv[1]} immutable {verb} {mounts}/plain/tree', mounts):.0f}" for verb in ("on", "off")))
+            subprocess.run(["find", source, "-type", "f", "-exec", "touch", "-d", "100 days ago", "{}", "+"], check=True)
+            twinfs("cp", "-a", source, f"twinfs:/tree/{tenth}")
+    for command in (["immutable", "on"], ["immutable", "off"], ["du", "--by-age"]) * 2:
+        print(*command, f"ms: {ms(lambda command=command: twinfs(*command, '/tree')):.0f}")
+    bench = [tester, "bench", "--on", mounts / "northgate", "--rate", "3000", "--files", "30000", "--workers", "256", "--json", "--keep"]
+    for reading in ("noted", "not noted"):
+        readers = [subprocess.Popen([sys.argv[1], "sum", "-r", f"/tree/{tenth}"], stdout=subprocess.DEVNULL) for tenth in range(2)]
+        saves = subprocess.run(bench, check=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout
+        print(f"saves beside reads that are {reading}:", *re.findall(r'"p(?:50|99)\w*": ?[0-9.]+', saves)[:2], [r.wait() for r in readers])
+        time.sleep(PAST_A_LOAN)
+    print(twinfs("du", "--by-age", "/tree"), end="")
 
 
 def keep_changing(path: Path, creates: bool, stop: multiprocessing.synchronize.Event) -> None:
@@ -264,7 +275,7 @@ def main() -> None:
         extra_mount(mounts / "plain"),
         extra_mount(mounts / "other"),
     ):
-        {"snapshot": snapshot, "immutable": immutable, "freeze": freeze, "busy": busy, "huge": huge, "shuffled": shuffled}[sys.argv[2]](mounts, *sys.argv[3:])
+        {"snapshot": snapshot, "immutable": immutable, "large": large, "busy": busy, "huge": huge, "shuffled": shuffled}[sys.argv[2]](mounts, *sys.argv[3:])
     shutil.rmtree(grid)
 
 

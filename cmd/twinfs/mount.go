@@ -30,14 +30,15 @@ import (
 func init() { register(groupNodes, mountCommand) }
 
 type mountFlags struct {
-	options mount.Options
-	stale   string
-	spool   string
-	metrics string
-	detach  bool
-	protect bool
-	behind  bool
-	place   string
+	forBackups bool
+	options    mount.Options
+	stale      string
+	spool      string
+	metrics    string
+	detach     bool
+	protect    bool
+	behind     bool
+	place      string
 
 	cacheDir               string
 	cacheSize, cacheMemory config.SizeFlag
@@ -84,13 +85,14 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// they all become that user. Turn it on only if they may. Root's mount with a centre's or an administrator's credential
 	// has it anyway. See journal/078-commands-through-the-mount.md.
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in; with a user's credential or token, they all act as that user")
-	flags.StringVar(&f.options.Root, "subdir", "/", "the `directory` of the grid to mount")
+	flags.StringVar(&f.options.Root, "subdir", "/", "the `directory` of the grid to mount; one that is immutable is read fastest so")
 	// These two are mount(8)'s, and off as they are there, since they refuse ordinary work. Turn them on where nothing
 	// should be changed, or run. Nothing was measured, and no journal entry is about them.
 	flags.BoolVar(&f.options.ReadOnly, "ro", false, "refuse every change")
 	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
 	// This serves 32-bit programs built without large-file support, whose stat and readdir fail with EOVERFLOW. It is off
 	// because two files can then have one number. Turn it on in a mount for such programs. See journal/159-inode-numbers.md.
+	flags.BoolVar(&f.forBackups, "for-backups", false, "leave its reads out of atimes, so that backups do not make cold data look used")
 	flags.BoolVar(&f.options.Ino32, "ino32", false, "show only the low 32 bits of inode numbers, for programs that cannot take more")
 	// Only the kernel's checks keep a machine's users from one another's FIFOs and sockets. They slow every path, and
 	// refuse a centre's users their grid groups. Turn them on at a centre whose groups are the grid's, and off where users
@@ -175,7 +177,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	o.Engine = files.New(files.Options{
 		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
-		Cache: cache, RootIsOpen: true, Log: a.log,
+		Cache: cache, RootIsOpen: true, Unnoted: f.forBackups, Log: a.log,
 	})
 	defer o.Engine.Close()
 	commands, err := agent.Start(agent.Options{

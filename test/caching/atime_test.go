@@ -104,6 +104,7 @@ func TestAllOfAnImmutableTreeOrASnapshotIsReadOnceItIsEntered(t *testing.T) {
 	must(t, err)
 	must(t, wantLatelyRead(here+"/entered/a", true))
 	must(t, wantLatelyRead(here+"/project/"+wire.SnapshotsDir+"/s/a", false))
+	gridtest.FileText(t, g.AddMount(gridtest.South, "--for-backups")+"/d/listed/a")
 	g.AddMount(gridtest.South, "--subdir", "/d/mounted")
 	eventuallyFinds(t, g, "/d/listed/a\n/d/listed/b\n", "-atime", "+30")
 	g.Run("immutable", "off", "/d/entered")

@@ -35,8 +35,8 @@ func (e *Engine) noteRead(a *wire.Attr, by *access) {
 	}
 }
 
-// NotesReads reports whether the grid does yet.
-func (e *Engine) NotesReads() bool { return e.dialer.Cred.Gate().Retired() }
+// NotesReads reports whether the client is to, and the grid does yet.
+func (e *Engine) NotesReads() bool { return !e.unnoted && e.dialer.Cred.Gate().Retired() }
 
 func (e *Engine) noteOpenFiles() {
 	for _, v := range e.vnodes.all() {

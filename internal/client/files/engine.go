@@ -75,6 +75,8 @@ type Options struct {
 	// RootIsOpen counts the root among the open files, as it is for a mount. There is then always
 	// a session, and it outlasts a long silence even if the primary has heard of no other open file.
 	RootIsOpen bool
+	// Unnoted keeps all its reads from moving atimes.
+	Unnoted bool
 }
 
 // DefaultCacheBytes is the memory for contents that have been read.
@@ -105,6 +107,7 @@ type Engine struct {
 	unawaited sync.Map
 
 	rootIsOpen        bool
+	unnoted           bool
 	savesInBackground func() bool // tests that count saves turn it off
 	primaryClock      primaryClock
 	crowd             saveplan.Crowd
@@ -129,6 +132,7 @@ func New(o Options) *Engine {
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})
 	blobs.Relays().Pair(o.Router.Relays())
+	e.unnoted = o.Unnoted
 	e.losses = o.Router.Leases().Losses()
 	e.vnodes = newVnodeTable(e.newVnode)
 	e.blobs, e.buffers = blobs, unsaved.New(unsaved.Options{

@@ -45,12 +45,15 @@ func (s *saver) createAndSave(i int) *wire.Request {
 	return req
 }
 
-// inEachSetting runs a benchmark outside any project, in one, in one with a trash, and in one with versions too.
+// inEachSetting runs a benchmark outside any project, in one, in one with a trash, in one with versions too, and in a grid that has an immutable tree elsewhere.
 func inEachSetting(b *testing.B, run func(*testing.B, *saver)) {
-	for i, setting := range []string{"plain", "project", "trash", "versions"} {
+	for i, setting := range []string{"plain", "project", "trash", "versions", "freezes"} {
 		b.Run(setting, func(b *testing.B) {
 			s := newSaver(b)
-			if i > 0 {
+			if setting == "freezes" {
+				s.create("frozen", typeDir|0o755)
+				s.must(s.tryFreeze("frozen"))
+			} else if i > 0 {
 				s.keepTrash("private", time.Duration(i-1)*time.Hour)
 			}
 			if setting == "versions" {

@@ -113,12 +113,11 @@ func (c *call) atimeOf(n *inode, dir uint64) int64 {
 	if c.snapshot != nil {
 		return n.atime
 	}
-	own := n.ownAtime()
-	if n.kind() != typeFile || !wire.OnEarlierDay(own, c.now) { // so a save reads no key for this
+	own, known := n.ownAtime(), max(min(n.stamps.born, n.stamps.filled), n.reading.at)
+	if n.kind() != typeFile || !wire.OnEarlierDay(own, c.now) || known == c.now { // so a new file reads no key for this
 		return own
 	}
-	since := c.noting().since
-	if shared := max(since, c.lastEntered(dir)); shared > max(min(n.stamps.born, n.stamps.filled), n.reading.at) && wire.OnEarlierDay(own, shared) {
+	if shared := max(c.noting().since, c.lastEntered(dir)); shared > known && wire.OnEarlierDay(own, shared) {
 		return shared
 	}
 	return own

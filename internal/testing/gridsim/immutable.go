@@ -39,6 +39,10 @@ func (r *run) freezeOnce(ctx context.Context, tree string) bool {
 	if oneOf(r.clients...).Put(name, data, false) != nil {
 		return false
 	}
+	// The reads that follow are then noted, while the file is frozen, thawed or saved again.
+	if old := time.Now().Add(-100 * time.Hour); r.library.Chtimes(ctx, path.Join(sideDir, name), old, old) != nil {
+		return false
+	}
 	check("while it was not frozen")
 	if r.library.Freeze(ctx, path.Join(sideDir, tree)) != nil {
 		return false

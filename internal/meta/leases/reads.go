@@ -18,6 +18,7 @@ func (t *Table[C]) TellOfReads(noted map[wire.Subject][]*wire.NotedRead) {
 	defer t.bulk.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.told.add(subjects) // a client that misses the word must not keep its answers for the next primary
 	for _, s := range subjects {
 		for _, id := range t.callbacks.holdersOf(s) {
 			if room -= len(noted[s]); room < 0 {

@@ -73,6 +73,7 @@ type Table[C any] struct {
 
 	heard   *wire.Heard // what renewals say; nil until the Trail has a record of this epoch
 	touched []uint64    // see TakeTouched
+	told    subjectList // likewise
 
 	sessions     map[uint64]*Holder // where the recalls of range leases go
 	rangeRecalls map[rangeLease]*rangeRecall

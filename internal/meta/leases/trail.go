@@ -101,9 +101,30 @@ func (t *Trail) touchedSince(s wire.Subject, record uint64) bool {
 }
 
 // TakeTouched returns the subjects of the changes that have been admitted since it was last called, for their record.
-// Only the goroutine that calls Admit may call it.
+// Those that clients have only been told of ride along. Only the goroutine that calls Admit may call it.
 func (t *Table[C]) TakeTouched() (subjects []uint64) {
-	subjects, t.touched = slices.Clone(t.touched), t.touched[:0]
+	subjects, t.touched = slices.Concat(t.touched, t.told.take()), t.touched[:0]
+	return subjects
+}
+
+// A subjectList has a lock of its own, for which no client queues.
+type subjectList struct {
+	mu       sync.Mutex
+	subjects []uint64
+}
+
+func (l *subjectList) add(subjects []wire.Subject) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range subjects {
+		l.subjects = append(l.subjects, uint64(s))
+	}
+}
+
+func (l *subjectList) take() (subjects []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	subjects, l.subjects = l.subjects, nil
 	return subjects
 }
 

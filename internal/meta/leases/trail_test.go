@@ -40,3 +40,11 @@ func TestCallbacksAreGrantedAgainOnlyAlongAnUnbrokenTrail(t *testing.T) {
 		}
 	}
 }
+
+func TestANewAtimeIsInTheNextRecordsTrail(t *testing.T) {
+	table, s := New[int](0, Config{Epoch: 1}), wire.EntriesSubject(7)
+	table.TellOfReads(map[wire.Subject][]*wire.NotedRead{s: {{}}})
+	if first, second := table.TakeTouched(), table.TakeTouched(); len(first) != 1 || first[0] != uint64(s) || len(second) > 0 {
+		t.Errorf("the next records touch %v and %v", first, second)
+	}
+}

@@ -355,3 +355,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.
 - [561. A data set at the centre](561-a-data-set-at-the-centre.md).
 - [562. Commands in a container](562-commands-in-a-container.md).
+- [534. Copies within the grid](534-copies-within-the-grid.md). An upload whose parts are references.

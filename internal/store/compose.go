@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk"
 )
 
 const (
@@ -110,17 +111,24 @@ func (s *server) readStretches(ctx context.Context, from storeclient.Range, stre
 
 // readRanges fills p from this store's own copy if it has a good one.
 func (s *server) readRanges(ctx context.Context, from storeclient.Range, p []byte, set ranges.Set) error {
-	for _, held := range from.Blob.Copies {
-		if held.Store != s.identity.Load().store {
-			continue
-		}
-		if r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: from.Ino, Blob: from.Blob.Id, Serial: held.Serial})); err == nil {
-			_, err = r.FillRanges(p, set)
-			r.Close()
-			if err == nil {
-				return nil
-			}
+	if own := s.ownCopy(from); own != nil {
+		defer own.Close()
+		if _, err := own.FillRanges(p, set); err == nil {
+			return nil
 		}
 	}
 	return s.others.CopyRanges(ctx, from, p, set)
+}
+
+// ownCopy opens this store's copy of a range's blob, or returns nil.
+func (s *server) ownCopy(of storeclient.Range) *disk.Reader {
+	for _, held := range of.Blob.Copies {
+		if self := s.identity.Load(); self == nil || held.GetStore() != self.store {
+			continue
+		}
+		if r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: of.Ino, Blob: of.Blob.Id, Serial: held.GetSerial()})); err == nil {
+			return r
+		}
+	}
+	return nil
 }

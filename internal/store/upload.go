@@ -49,15 +49,18 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 		}
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
-		w := window{uploadCount: &s.uploadCount}
+		w, references := window{uploadCount: &s.uploadCount}, s.newResolver(ctx)
+		defer references.close()
 		reply, err := s.receive(ctx, header, func() (*storeclient.ReceivedPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
 					return nil, err
 				}
 			}
-			part, err := parts.next()
-			w.taken += uint64(len(part.GetData()))
+			part, err := references.next(parts.next)
+			if err == nil {
+				w.taken += uint64(len(part.Data))
+			}
 			return part, err
 		})
 		if err != nil {

@@ -42,7 +42,7 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 	if w.IsStores() {
 		return w.TakeStores(c.fs.locks.locksOverStores(c, f.node))
 	}
-	err = f.writeBytes(c, w, t, data)
+	err = f.writeBytes(c, w, t, func() (ranges.Range, error) { return f.place(c, w, t, data) })
 	if !t.WriteBack {
 		f.node.writtenBy.Store(c.from.Pid)
 	}
@@ -51,14 +51,14 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 }
 
 // writeBytes is write(2).
-func (f *openFile) writeBytes(c *call, w kernelcache.Write, t transfer, data []byte) error {
+func (f *openFile) writeBytes(c *call, w kernelcache.Write, t transfer, place func() (ranges.Range, error)) error {
 	if c.fs.stopping.Load() { // the last saves have begun
 		return errno(unix.ENOTCONN)
 	}
 	if err := f.guardWriter(c); err != nil {
 		return err
 	}
-	if err := w.Make(func() (ranges.Range, error) { return f.place(c, w, t, data) }); err != nil {
+	if err := w.Make(place); err != nil {
 		return err
 	}
 	if t.ClearsSetID {

@@ -22,6 +22,8 @@ type openFile struct {
 	maker   atomic.Uint32 // the thread whose open made the file, if one did
 	losses  leases.Mark
 
+	writesThrough bool // it was opened to save each write
+
 	staleStat  atomic.Bool // a stat of the file has had a possibly stale answer since this open
 	locked     atomic.Bool // a lock has been asked for through it
 	held       heldLocks   // those that are exclusive
@@ -88,6 +90,7 @@ func (l *live) openExisting(c *call, kernelFlags uint32) (_ *openFile, err error
 func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs := c.fs
 	f := &openFile{node: n, uid: c.from.Uid, released: make(chan struct{})}
+	f.writesThrough = kernelFlags&(unix.O_DSYNC|unix.O_DIRECT) != 0
 	f.Init(f, handle, c.from.Pid, kernelFlags)
 	if f.Mappable {
 		f.process, _ = c.thread().Process()

@@ -59,7 +59,7 @@ func addSpan(spans []span, s span, smallestHole int64) []span {
 func pour(ctx context.Context, to sink, from contents, spans []span, moved *atomic.Int64) error {
 	b := buffers.Get().(*buffer)
 	defer buffers.Put(b)
-	size, at := from.info().size, int64(0)
+	size, at, byHandUntil := from.info().size, int64(0), int64(0)
 	for _, s := range spans {
 		if err := to.Skip(s.start - at); err != nil {
 			return err
@@ -70,6 +70,17 @@ func pour(ctx context.Context, to sink, from contents, spans []span, moved *atom
 			end = math.MaxInt64
 		}
 		for at = s.start; at < end; {
+			if at >= byHandUntil {
+				n, err := copyOnStores(to, from, at, end-at)
+				if err != nil {
+					return err
+				} else if n > 0 {
+					moved.Add(n)
+					at += n
+					continue
+				}
+				byHandUntil = at + max(at-s.start, 1<<20) // so that a failure is not met again and again
+			}
 			n, err := from.ReadAt(b[:min(int64(len(b)), end-at)], at)
 			if err != nil && err != io.EOF || ctx.Err() != nil {
 				return cmp.Or(ctx.Err(), err)

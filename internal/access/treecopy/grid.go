@@ -292,3 +292,12 @@ func (c gridContents) close() { c.File.Close() }
 
 // checkUnchanged has nothing to do, as one generation is read from start to end.
 func (gridContents) checkUnchanged() error { return nil }
+
+// copyOnStores returns how many bytes it has copied, which is none unless both files are on the grid.
+func copyOnStores(to sink, from contents, offset, length int64) (int64, error) {
+	upload, isUpload := to.(*client.Upload)
+	if source, ok := from.(gridContents); ok && isUpload {
+		return upload.CopyFrom(source.File, offset, length)
+	}
+	return 0, nil
+}

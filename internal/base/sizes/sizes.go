@@ -12,6 +12,9 @@ var (
 	// Middling is the most whose save takes its time in round trips, and not in bytes.
 	Middling int64 = 8 << 20
 
+	// Copied is the least that the stores are asked to copy. It must be too long for one request.
+	Copied int64 = 4 << 20
+
 	// FirstWindow is how much of a stream may be under way at its start.
 	FirstWindow uint64 = 2 << 20
 	// MaxWindow is how much of it may ever be.
@@ -35,7 +38,7 @@ var (
 
 // Shrink makes a file of 2 MiB pass every threshold. It must be called before any client or server starts.
 func Shrink() {
-	Part, Middling = 32<<10, 384<<10
+	Part, Middling, Copied = 32<<10, 384<<10, 288<<10
 	FirstWindow, MaxWindow, AllWindows = 64<<10, 512<<10, 1<<20
 	InMemory, MostInMemory = 128<<10, 416<<10
 	// No upload begins before a buffer is too long for one request, so Lead must stay above that.

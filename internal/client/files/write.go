@@ -54,9 +54,16 @@ func (v *sharedFile) goesPast(off uint64) bool {
 }
 
 func (h *writer) write(p []byte, off int64) edit {
-	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
-	return edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
-		h.pattern = h.pattern.after(written.Range)
+	e := h.writeOver(ranges.Of(uint64(off), uint64(len(p))))
+	e.data = p
+	return e
+}
+
+// writeOver returns an edit that has yet to be given its bytes.
+func (h *writer) writeOver(written ranges.Range) edit {
+	off := int64(written.From)
+	return edit{need: need{Range: written}, record: func(d *dirtySet, pieces []piece) {
+		h.pattern = h.pattern.after(written)
 		at, before := off, d.layers.count()
 		for _, p := range pieces {
 			p.off = at
@@ -160,12 +167,20 @@ func checkRange(off, length int64) error {
 type edit struct {
 	need
 	data   []byte
+	copied *Copy // in place of data
 	record func(*dirtySet, []piece)
 	// granted is a lease that covered the edit at some moment of this very call. The edit
 	// counts as made then, however long ago that was.
 	granted *lease
 	atEnd   bool  // see WriteAtEnd
 	fence   Fence // of an append that may have more to come
+}
+
+func (e edit) length() int {
+	if e.copied != nil {
+		return int(e.copied.Length)
+	}
+	return len(e.data)
 }
 
 // edit makes an edit, or returns errNotLeased.
@@ -176,13 +191,13 @@ func (h *writer) edit(ctx context.Context, e edit) error {
 	if err := h.vnode.engine.router.Writable(); err != nil {
 		return err
 	}
-	if err := h.checkQuota(ctx, len(e.data)); err != nil {
+	if err := h.checkQuota(ctx, e.length()); err != nil {
 		return err
 	}
 	if err := h.vnode.engine.buffers.AwaitShare(ctx, h.user()); err != nil {
 		return err
 	}
-	if err := h.vnode.limitBehindAttrs(ctx, len(e.data)); err != nil {
+	if err := h.vnode.limitBehindAttrs(ctx, e.length()); err != nil {
 		return err
 	}
 	for emptied := false; ; {
@@ -232,6 +247,9 @@ func (h *writer) tryEdit(e edit) error {
 		return errDirtySetFull
 	}
 	pieces := make([]piece, 0, 1)
+	if e.copied != nil {
+		pieces = append(pieces, e.copied.joinLocked(d))
+	}
 	for data := e.data; len(data) > 0; {
 		n := min(int64(len(data)), v.engine.buffers.Blob)
 		buf, t := v.writeBuffer(h, d, n), v.target(h)
@@ -250,7 +268,7 @@ func (h *writer) tryEdit(e edit) error {
 	d.noteEdit(v.engine.clock.Now())
 	before := v.size()
 	e.record(d, pieces)
-	if len(e.data) == 0 && v.size() < before || len(e.data) > 0 && !e.appends && e.From < uint64(before) {
+	if e.length() == 0 && v.size() < before || e.length() > 0 && !e.appends && e.From < uint64(before) {
 		v.rewrites++
 	}
 	v.kind.edited(d, e)

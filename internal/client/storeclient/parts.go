@@ -55,6 +55,9 @@ func (p *ReceivedPart) Adopt(field protowire.Number, bytes transport.Buffer, lat
 	return true, p.Filled(bytes.ReadOnlyData(), later)
 }
 
+// Take makes it a part with just some bytes, whose user it becomes in the caller's place.
+func (p *ReceivedPart) Take(bytes transport.Buffer) { p.counted, p.Data = bytes, bytes.ReadOnlyData() }
+
 // Part returns what was received. Whoever keeps its bytes past Release must count as their user.
 func (p *ReceivedPart) Part() Part {
 	bytes := p.counted

@@ -58,6 +58,9 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		return nil, err
 	}
 	defer s.Close()
+	if copied, ok := u.Source.(*Copied); ok {
+		return s.refer(copied.References(s.op))
+	}
 	s.allowed = s.op.peer.headStart()
 	var sent int64
 	var sum uint32

@@ -706,15 +706,17 @@ func (x *PutBlob) GetChunk() *Chunk {
 // UploadPart is the header, or the next bytes, or nothing, to show that the
 // sender is still there. The last part has the size and checksum of the whole.
 type UploadPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *UploadHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
-	Size          uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Lane          uint32                 `protobuf:"varint,80,opt,name=lane,proto3" json:"lane,omitempty"` // from 1. In an Upload it stands alone, in place of the next part on that lane
-	Ticket        uint64                 `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,82,opt,name=digest,proto3" json:"digest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Header   *UploadHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Last     bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Size     uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Lane     uint32                 `protobuf:"varint,80,opt,name=lane,proto3" json:"lane,omitempty"` // from 1. In an Upload it stands alone, in place of the next part on that lane
+	Ticket   uint64                 `protobuf:"fixed64,81,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Digest   []byte                 `protobuf:"bytes,82,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In protocol 8, in place of data. If the upload has only these, the store works out the size and checksum of the whole.
+	Reference     *Reference `protobuf:"bytes,83,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +807,98 @@ func (x *UploadPart) GetDigest() []byte {
 	return nil
 }
 
+func (x *UploadPart) GetReference() *Reference {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+// Reference is some bytes of a stored blob, and the right to read them.
+type Reference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Blob          *Blob                  `protobuf:"bytes,3,opt,name=blob,proto3" json:"blob,omitempty"` // without passes
+	Pass          *Pass                  `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reference) Reset() {
+	*x = Reference{}
+	mi := &file_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reference) ProtoMessage() {}
+
+func (x *Reference) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reference.ProtoReflect.Descriptor instead.
+func (*Reference) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Reference) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *Reference) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Reference) GetBlob() *Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *Reference) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *Reference) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Reference) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // UploadReply has allow, except the last, which has the outcome.
 type UploadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -817,7 +911,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +923,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +936,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadReply) GetReceipt() *Receipt {
@@ -885,7 +979,7 @@ type ReadCopy struct {
 
 func (x *ReadCopy) Reset() {
 	*x = ReadCopy{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +991,7 @@ func (x *ReadCopy) String() string {
 func (*ReadCopy) ProtoMessage() {}
 
 func (x *ReadCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1004,7 @@ func (x *ReadCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopy.ProtoReflect.Descriptor instead.
 func (*ReadCopy) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadCopy) GetGrant() *Grant {
@@ -981,7 +1075,7 @@ type TopUpRequest struct {
 
 func (x *TopUpRequest) Reset() {
 	*x = TopUpRequest{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1087,7 @@ func (x *TopUpRequest) String() string {
 func (*TopUpRequest) ProtoMessage() {}
 
 func (x *TopUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1100,7 @@ func (x *TopUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopUpRequest.ProtoReflect.Descriptor instead.
 func (*TopUpRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopUpRequest) GetGrant() *Grant {
@@ -1057,7 +1151,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1163,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1176,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreCommand) GetEpoch() uint64 {
@@ -1174,7 +1268,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1280,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1293,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Remember) GetMilestone() *Milestone {
@@ -1226,7 +1320,7 @@ type InodeBlob struct {
 
 func (x *InodeBlob) Reset() {
 	*x = InodeBlob{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1332,7 @@ func (x *InodeBlob) String() string {
 func (*InodeBlob) ProtoMessage() {}
 
 func (x *InodeBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1345,7 @@ func (x *InodeBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeBlob.ProtoReflect.Descriptor instead.
 func (*InodeBlob) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InodeBlob) GetIno() uint64 {
@@ -1282,7 +1376,7 @@ type ComposeBlob struct {
 
 func (x *ComposeBlob) Reset() {
 	*x = ComposeBlob{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1388,7 @@ func (x *ComposeBlob) String() string {
 func (*ComposeBlob) ProtoMessage() {}
 
 func (x *ComposeBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1401,7 @@ func (x *ComposeBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComposeBlob.ProtoReflect.Descriptor instead.
 func (*ComposeBlob) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ComposeBlob) GetIno() uint64 {
@@ -1350,7 +1444,7 @@ type ListCopies struct {
 
 func (x *ListCopies) Reset() {
 	*x = ListCopies{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1456,7 @@ func (x *ListCopies) String() string {
 func (*ListCopies) ProtoMessage() {}
 
 func (x *ListCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1469,7 @@ func (x *ListCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopies.ProtoReflect.Descriptor instead.
 func (*ListCopies) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListCopies) GetAfter() uint64 {
@@ -1411,7 +1505,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1517,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1530,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListedCopy) GetName() *CopyName {
@@ -1483,7 +1577,7 @@ type StoreCommandReply struct {
 
 func (x *StoreCommandReply) Reset() {
 	*x = StoreCommandReply{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1589,7 @@ func (x *StoreCommandReply) String() string {
 func (*StoreCommandReply) ProtoMessage() {}
 
 func (x *StoreCommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1602,7 @@ func (x *StoreCommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommandReply.ProtoReflect.Descriptor instead.
 func (*StoreCommandReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreCommandReply) GetResults() []*Placed {
@@ -1620,7 +1714,7 @@ const file_store_proto_rawDesc = "" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12&\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xd9\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\x8d\x02\n" +
 	"\n" +
 	"UploadPart\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.twinfs.v1.UploadHeaderR\x06header\x12\x12\n" +
@@ -1630,7 +1724,15 @@ const file_store_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x12\n" +
 	"\x04lane\x18P \x01(\rR\x04lane\x12\x16\n" +
 	"\x06ticket\x18Q \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06digest\x18R \x01(\fR\x06digest\"\x82\x01\n" +
+	"\x06digest\x18R \x01(\fR\x06digest\x122\n" +
+	"\treference\x18S \x01(\v2\x14.twinfs.v1.ReferenceR\treference\"\xbf\x01\n" +
+	"\tReference\x12&\n" +
+	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12#\n" +
+	"\x04blob\x18\x03 \x01(\v2\x0f.twinfs.v1.BlobR\x04blob\x12#\n" +
+	"\x04pass\x18\x04 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\x04R\x06length\"\x82\x01\n" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
@@ -1714,7 +1816,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_store_proto_goTypes = []any{
 	(*StorePing)(nil),         // 0: twinfs.v1.StorePing
 	(*CopyName)(nil),          // 1: twinfs.v1.CopyName
@@ -1727,90 +1829,95 @@ var file_store_proto_goTypes = []any{
 	(*UploadHeader)(nil),      // 8: twinfs.v1.UploadHeader
 	(*PutBlob)(nil),           // 9: twinfs.v1.PutBlob
 	(*UploadPart)(nil),        // 10: twinfs.v1.UploadPart
-	(*UploadReply)(nil),       // 11: twinfs.v1.UploadReply
-	(*ReadCopy)(nil),          // 12: twinfs.v1.ReadCopy
-	(*TopUpRequest)(nil),      // 13: twinfs.v1.TopUpRequest
-	(*StoreCommand)(nil),      // 14: twinfs.v1.StoreCommand
-	(*Remember)(nil),          // 15: twinfs.v1.Remember
-	(*InodeBlob)(nil),         // 16: twinfs.v1.InodeBlob
-	(*ComposeBlob)(nil),       // 17: twinfs.v1.ComposeBlob
-	(*ListCopies)(nil),        // 18: twinfs.v1.ListCopies
-	(*ListedCopy)(nil),        // 19: twinfs.v1.ListedCopy
-	(*StoreCommandReply)(nil), // 20: twinfs.v1.StoreCommandReply
-	(*BlobID)(nil),            // 21: twinfs.v1.BlobID
-	(*Receipt)(nil),           // 22: twinfs.v1.Receipt
-	(*Failure)(nil),           // 23: twinfs.v1.Failure
-	(*Grant)(nil),             // 24: twinfs.v1.Grant
-	(HeldBack_Cause)(0),       // 25: twinfs.v1.HeldBack.Cause
-	(*Pass)(nil),              // 26: twinfs.v1.Pass
-	(*Milestone)(nil),         // 27: twinfs.v1.Milestone
-	(*Ancestry)(nil),          // 28: twinfs.v1.Ancestry
-	(*Blob)(nil),              // 29: twinfs.v1.Blob
-	(*Extent)(nil),            // 30: twinfs.v1.Extent
-	(*DiskFault)(nil),         // 31: twinfs.v1.DiskFault
+	(*Reference)(nil),         // 11: twinfs.v1.Reference
+	(*UploadReply)(nil),       // 12: twinfs.v1.UploadReply
+	(*ReadCopy)(nil),          // 13: twinfs.v1.ReadCopy
+	(*TopUpRequest)(nil),      // 14: twinfs.v1.TopUpRequest
+	(*StoreCommand)(nil),      // 15: twinfs.v1.StoreCommand
+	(*Remember)(nil),          // 16: twinfs.v1.Remember
+	(*InodeBlob)(nil),         // 17: twinfs.v1.InodeBlob
+	(*ComposeBlob)(nil),       // 18: twinfs.v1.ComposeBlob
+	(*ListCopies)(nil),        // 19: twinfs.v1.ListCopies
+	(*ListedCopy)(nil),        // 20: twinfs.v1.ListedCopy
+	(*StoreCommandReply)(nil), // 21: twinfs.v1.StoreCommandReply
+	(*BlobID)(nil),            // 22: twinfs.v1.BlobID
+	(*Receipt)(nil),           // 23: twinfs.v1.Receipt
+	(*Failure)(nil),           // 24: twinfs.v1.Failure
+	(*Grant)(nil),             // 25: twinfs.v1.Grant
+	(HeldBack_Cause)(0),       // 26: twinfs.v1.HeldBack.Cause
+	(*Blob)(nil),              // 27: twinfs.v1.Blob
+	(*Pass)(nil),              // 28: twinfs.v1.Pass
+	(*Milestone)(nil),         // 29: twinfs.v1.Milestone
+	(*Ancestry)(nil),          // 30: twinfs.v1.Ancestry
+	(*Extent)(nil),            // 31: twinfs.v1.Extent
+	(*DiskFault)(nil),         // 32: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
-	21, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
-	22, // 1: twinfs.v1.Placed.receipt:type_name -> twinfs.v1.Receipt
-	23, // 2: twinfs.v1.Placed.failure:type_name -> twinfs.v1.Failure
+	22, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
+	23, // 1: twinfs.v1.Placed.receipt:type_name -> twinfs.v1.Receipt
+	24, // 2: twinfs.v1.Placed.failure:type_name -> twinfs.v1.Failure
 	5,  // 3: twinfs.v1.StoreRequests.requests:type_name -> twinfs.v1.StoreRequest
 	9,  // 4: twinfs.v1.StoreRequest.put:type_name -> twinfs.v1.PutBlob
-	12, // 5: twinfs.v1.StoreRequest.read:type_name -> twinfs.v1.ReadCopy
+	13, // 5: twinfs.v1.StoreRequest.read:type_name -> twinfs.v1.ReadCopy
 	7,  // 6: twinfs.v1.StoreReplies.replies:type_name -> twinfs.v1.StoreReply
-	23, // 7: twinfs.v1.StoreReply.failure:type_name -> twinfs.v1.Failure
-	22, // 8: twinfs.v1.StoreReply.receipt:type_name -> twinfs.v1.Receipt
+	24, // 7: twinfs.v1.StoreReply.failure:type_name -> twinfs.v1.Failure
+	23, // 8: twinfs.v1.StoreReply.receipt:type_name -> twinfs.v1.Receipt
 	2,  // 9: twinfs.v1.StoreReply.forwarded:type_name -> twinfs.v1.Placed
 	3,  // 10: twinfs.v1.StoreReply.chunk:type_name -> twinfs.v1.Chunk
-	24, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
-	21, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
-	25, // 13: twinfs.v1.UploadHeader.held_back:type_name -> twinfs.v1.HeldBack.Cause
+	25, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
+	22, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
+	26, // 13: twinfs.v1.UploadHeader.held_back:type_name -> twinfs.v1.HeldBack.Cause
 	8,  // 14: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
 	3,  // 15: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
 	8,  // 16: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
-	22, // 17: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
-	2,  // 18: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
-	24, // 19: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
-	1,  // 20: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
-	26, // 21: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
-	24, // 22: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
-	22, // 23: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
-	16, // 24: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
-	16, // 25: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
-	17, // 26: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
-	1,  // 27: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
-	1,  // 28: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
-	18, // 29: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
-	15, // 30: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
-	27, // 31: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
-	28, // 32: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
-	29, // 33: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
-	21, // 34: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
-	29, // 35: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
-	30, // 36: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
-	1,  // 37: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
-	2,  // 38: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	19, // 39: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	27, // 40: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
-	31, // 41: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 42: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 43: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 44: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	10, // 45: twinfs.v1.Store.Lane:input_type -> twinfs.v1.UploadPart
-	12, // 46: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 47: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 48: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 49: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 50: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 51: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	11, // 52: twinfs.v1.Store.Lane:output_type -> twinfs.v1.UploadReply
-	3,  // 53: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 54: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	20, // 55: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	49, // [49:56] is the sub-list for method output_type
-	42, // [42:49] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 17: twinfs.v1.UploadPart.reference:type_name -> twinfs.v1.Reference
+	25, // 18: twinfs.v1.Reference.grant:type_name -> twinfs.v1.Grant
+	27, // 19: twinfs.v1.Reference.blob:type_name -> twinfs.v1.Blob
+	28, // 20: twinfs.v1.Reference.pass:type_name -> twinfs.v1.Pass
+	23, // 21: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
+	2,  // 22: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
+	25, // 23: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
+	1,  // 24: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
+	28, // 25: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
+	25, // 26: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
+	23, // 27: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
+	17, // 28: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
+	17, // 29: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
+	18, // 30: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
+	1,  // 31: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
+	1,  // 32: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
+	19, // 33: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
+	16, // 34: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
+	29, // 35: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
+	30, // 36: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
+	27, // 37: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
+	22, // 38: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
+	27, // 39: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
+	31, // 40: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
+	1,  // 41: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
+	2,  // 42: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
+	20, // 43: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	29, // 44: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	32, // 45: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 46: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 47: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 48: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	10, // 49: twinfs.v1.Store.Lane:input_type -> twinfs.v1.UploadPart
+	13, // 50: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	14, // 51: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	15, // 52: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 53: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 54: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	12, // 55: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	12, // 56: twinfs.v1.Store.Lane:output_type -> twinfs.v1.UploadReply
+	3,  // 57: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 58: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	21, // 59: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	53, // [53:60] is the sub-list for method output_type
+	46, // [46:53] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1821,14 +1928,14 @@ func file_store_proto_init() {
 	file_types_proto_init()
 	file_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_store_proto_msgTypes[8].OneofWrappers = []any{}
-	file_store_proto_msgTypes[13].OneofWrappers = []any{}
+	file_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

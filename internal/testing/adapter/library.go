@@ -30,6 +30,39 @@ func (l *library) Put(name string, data []byte, exclusive bool) error {
 	return l.grid.Put(l.ctx, l.path(name), bytes.NewReader(data), client.PutOptions{Exclusive: exclusive})
 }
 
+// A Copier is a Client's Objects, if those can have the stores copy a file.
+type Copier interface {
+	// Copy reports how many bytes the stores copied, and whether the source may be old.
+	Copy(from, to string) (onStores int64, stale bool, err error)
+}
+
+func (l *library) Copy(from, to string) (onStores int64, stale bool, err error) {
+	source, err := l.grid.Open(l.ctx, l.path(from))
+	if err != nil {
+		return 0, false, err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return 0, false, err
+	}
+	u, err := l.grid.Upload(l.ctx, l.path(to), client.NewFile{Mode: 0o644})
+	if err != nil {
+		return 0, false, err
+	}
+	defer u.Abort()
+	for n := int64(1); n > 0 && err == nil; onStores += n {
+		n, err = u.CopyFrom(source, onStores, info.Size()-onStores)
+	}
+	if err == nil {
+		_, err = io.Copy(u, io.NewSectionReader(source, onStores, info.Size()-onStores))
+	}
+	if err == nil {
+		_, err = u.Commit()
+	}
+	return onStores, info.Stale(), err
+}
+
 func (l *library) Get(name string) (Answer, error) {
 	f, err := l.grid.Open(l.ctx, l.path(name))
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 // streamFiles keeps saving a file that passes the thresholds of package sizes. It must be saved unless a
-// fault excuses that, and must then have its bytes for any client that gets a current answer.
+// fault excuses that, and must then have its bytes for any client that gets a current answer. So must a copy that the stores have made.
 func (r *run) streamFiles(ctx context.Context) {
 	clients := slices.Clone(r.clients)
 	if r.centre != nil {
@@ -33,14 +33,21 @@ func (r *run) streamFiles(ctx context.Context) {
 			r.suspect(began, excuses, "%s could not save %s, of %d bytes: %v", writer.Name, name, len(data), err)
 			data = nil
 		}
+		names := []string{name}
+		if copier, ok := oneOf(clients...).Objects.(adapter.Copier); ok && data != nil {
+			if onStores, stale, err := copier.Copy(name, name+"-copy"); err == nil && !stale {
+				r.trace.printf("the stores copied %d bytes of %s", onStores, name)
+				names = append(names, name+"-copy", name+"-copy")
+			}
+		}
 		for range 2 {
-			reader := oneOf(clients...)
+			reader, name := oneOf(clients...), oneOf(names...)
 			if got, err := reader.Get(name); err == nil && !got.Stale && data != nil && !bytes.Equal(got.Data, data) {
 				r.trace.failf("%s read %d bytes from %s, which are not the %d that were saved", reader.Name, len(got.Data), name, len(data))
 			}
 			wait.Sleep(ctx, rand.N(4*time.Second))
 		}
-		_ = writer.Remove(name) // only to spare the simulator's memory
+		_, _ = writer.Remove(name), writer.Remove(name+"-copy") // only to spare the simulator's memory
 	}
 }
 

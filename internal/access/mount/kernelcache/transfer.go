@@ -58,17 +58,28 @@ func (f *File) readDirect(c *Call, t Transfer, buf []byte) (int, error) {
 
 // A Write is one request with bytes for a file. If it IsStores, TakeStores does all. Otherwise Make writes them, and End must follow.
 type Write struct {
-	k     Inode
-	f     *File
-	t     Transfer
-	data  []byte
-	sizes pagecache.Bounds // the kernel's, at the start
-	pages *files.Pages     // the node's, likewise
+	k      Inode
+	f      *File
+	t      Transfer
+	data   []byte // nil for a copy
+	length uint64
+	sizes  pagecache.Bounds // the kernel's, at the start
+	pages  *files.Pages     // the node's, likewise
 }
 
 // BeginWrite comes before anything that the request waits for.
 func (k Inode) BeginWrite(f *File, t Transfer, data []byte) Write {
-	return Write{k, f, t, data, k.n.cache.Bounds(), k.n.pages.Load()}
+	return Write{k, f, t, data, uint64(len(data)), k.n.cache.Bounds(), k.n.pages.Load()}
+}
+
+// MayCopyFrom reports whether bytes may go from another inode to this one without the kernel's seeing them. Mappings may have newer ones.
+func (k Inode) MayCopyFrom(from Inode) bool {
+	return (from.n.pages.Load() == nil || !from.n.cache.Paged()) && !k.n.cache.Paged()
+}
+
+// BeginCopy is BeginWrite for such bytes. The transfer must not be Cached.
+func (k Inode) BeginCopy(f *File, t Transfer, length uint64) Write {
+	return Write{k, f, t, nil, length, k.n.cache.Bounds(), k.n.pages.Load()}
 }
 
 // IsStores reports whether the kernel is writing back what has been stored through a mapping.
@@ -85,7 +96,7 @@ func (w Write) IsAtKernelsEnd() bool { return w.t.Offset == w.k.n.cache.Bounds()
 
 // Make has the bytes written by a function that says where they may have landed. It keeps the kernel's size and pages in step.
 func (w Write) Make(write func() (ranges.Range, error)) error {
-	k, t, data, length := w.k, w.t, w.data, uint64(len(w.data))
+	k, t, data, length := w.k, w.t, w.data, w.length
 	m, pages := k.c.mount, k.n.pages.Load()
 	var endWatch func() ranges.Set
 	if t.Cached && pages != nil {
@@ -122,7 +133,7 @@ func (w Write) Make(write func() (ranges.Range, error)) error {
 
 // End comes just before the reply.
 func (w Write) End(err error) {
-	k, t, length := w.k, w.t, uint64(len(w.data))
+	k, t, length := w.k, w.t, w.length
 	if err != nil && t.Cached {
 		k.dropRefused(t.Offset, length)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -40,6 +41,7 @@ type Buffer struct {
 	owner  Owner
 	user   uint32 // who began it
 	charge charge
+	copied *storeclient.Copied // nil unless it is from Copy, and so never has bytes of its own
 
 	mu       sync.Mutex
 	memory   memory
@@ -175,7 +177,7 @@ var ErrRotten = wire.Errorf(wire.Damaged, "written bytes changed on this machine
 func (buf *Buffer) check(stored *wire.Upload) error {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if stored.Size != uint64(buf.size) || stored.Checksum != buf.checksum {
+	if stored.Size != uint64(buf.size) || stored.Checksum != buf.checksum && buf.copied == nil {
 		return ErrRotten
 	}
 	return nil

@@ -176,7 +176,7 @@ func (pool *Pool) job(ctx context.Context, u *Upload, source *Buffer, t Target) 
 		_, job.OtherSiteFirst = pool.router.WherePrimaryIs()
 	}
 	if source != nil {
-		job.Source, job.Postponed = bufferSource{source}, func() { source.postpone(pool.Lead) }
+		job.Source, job.Postponed = source.source(), func() { source.postpone(pool.Lead) }
 	}
 	return job
 }

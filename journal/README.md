@@ -356,3 +356,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [561. A data set at the centre](561-a-data-set-at-the-centre.md).
 - [562. Commands in a container](562-commands-in-a-container.md).
 - [534. Copies within the grid](534-copies-within-the-grid.md). An upload whose parts are references.
+- [535. Both sites serve a crowd](535-both-sites-serve-a-crowd.md). Spare reads, which the link may decline.

@@ -55,6 +55,8 @@ type rig struct {
 	skew     atomic.Int64 // of the primary's clock
 	crossed  atomic.Int64 // bulk bytes sent between the sites
 
+	linkFull, keptWaiting atomic.Bool // nothing may cross; something has tried to
+
 	slowReports atomic.Bool // they are heard, but never answered
 
 	mu      sync.Mutex
@@ -136,7 +138,12 @@ func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *storeclien
 	return c
 }
 
-func (r *rig) Wait(_ context.Context, _ pace.Flow, bytes int) error {
+func (r *rig) Wait(ctx context.Context, _ pace.Flow, bytes int) error {
+	if r.linkFull.Load() {
+		r.keptWaiting.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	r.crossed.Add(int64(bytes))
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
@@ -21,6 +22,8 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 	ctx := stream.Context()
 	peer := transport.Peer(ctx)
 	return s.serveStream(func(timer peerTimer) error {
+		s.longReads.Add(1)
+		defer s.longReads.Add(-1)
 		turns, who := s.limits.of(peer).reads, limits.Of(peer.Holder()).For(req.Grant.GetUid())
 		if err := turns.Acquire(ctx, who, 1); err != nil {
 			return err
@@ -84,10 +87,11 @@ func rangesOf(req *wire.ReadCopy) (ranges.Set, error) {
 
 // inPieces has a read's range sent, as the link allows if it must cross that. A small range is one piece.
 func (s *server) inPieces(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, send func(offset int64, n int) error) error {
+	var waited time.Duration
 	for offset, end := int64(req.Offset), int64(req.Offset+req.Length); offset < end; {
 		n := s.pieceOf(req, end-offset)
 		if req.Far {
-			if err := s.Pacer.Wait(ctx, flowOf(peer, req), n); err != nil {
+			if err := s.awaitLink(ctx, peer, req, n, &waited); err != nil {
 				return err
 			}
 		}
@@ -96,6 +100,24 @@ func (s *server) inPieces(ctx context.Context, peer auth.Identity, req *wire.Rea
 		}
 		offset += int64(n)
 	}
+	return nil
+}
+
+// spareWait is the longest that a spare read waits for the link, in all.
+const spareWait = 100 * time.Millisecond
+
+// awaitLink adds its time to waited.
+func (s *server) awaitLink(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, bytes int, waited *time.Duration) error {
+	if !req.Spare {
+		return s.Pacer.Wait(ctx, flowOf(peer, req), bytes)
+	}
+	began := time.Now()
+	brief, cancel := context.WithTimeout(ctx, spareWait-*waited)
+	defer cancel()
+	if s.Pacer.Wait(brief, flowOf(peer, req), bytes) != nil {
+		return cmp.Or(ctx.Err(), wire.Errorf(wire.Declined, "the link has no room for a spare read"))
+	}
+	*waited += time.Since(began)
 	return nil
 }
 

@@ -132,6 +132,7 @@ type server struct {
 	arrivingBytes  *limits.Pool // likewise, of whole uploads
 	capacity       atomic.Int64 // as last measured
 	uploadCount    uploadCount
+	longReads      atomic.Int64 // in hand, with or without a turn
 	gauges         gauges
 	unhashed       chan struct{} // see digester
 	attempts       attempts
@@ -206,7 +207,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 // Ping implements wire.StoreServer.
 func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
-	reply := &wire.StorePing{Uploads: uint32(s.uploadCount.open.Load()), Stalled: s.disk.Stalled() > stallLimit}
+	reply := &wire.StorePing{Uploads: uint32(s.uploadCount.open.Load()), Reads: uint32(s.longReads.Load()), Stalled: s.disk.Stalled() > stallLimit}
 	return reply, transport.Error(s.checkDisk())
 }
 

@@ -111,7 +111,8 @@ type Client struct {
 	cutOffSite wire.Sites   // see cutOff
 	cutOffAt   [2]time.Time // when each site last was that
 
-	expired atomic.Pointer[wire.Grant] // that has just failed a read
+	spareRefused atomic.Pointer[time.Time]  // when a store last declined a spare read
+	expired      atomic.Pointer[wire.Grant] // that has just failed a read
 }
 
 type lifetime struct {

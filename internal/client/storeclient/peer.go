@@ -45,10 +45,11 @@ type peer struct {
 	spare wire.StoreClient
 	lanes lanes
 
-	load         atomic.Int32    // operations in progress
-	firstAllowed atomic.Uint64   // by the store, at the start of the last large upload
-	heard        atomic.Bool     // since the last tick
-	pulse        transport.Pulse // of all its connections
+	load         atomic.Int32              // operations in progress
+	firstAllowed atomic.Uint64             // by the store, at the start of the last large upload
+	readByCrowd  atomic.Pointer[time.Time] // when it last had a queue of others' reads
+	heard        atomic.Bool               // since the last tick
+	pulse        transport.Pulse           // of all its connections
 
 	mu      sync.Mutex
 	alive   lifetime        // ends, and is replaced, when the store is given up
@@ -308,6 +309,7 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 			p.reviveLocked()
 		}
 		p.failing, p.mute, p.stalled, p.answered = false, false, reply.Stalled, time.Now()
+		p.noteReads(reply.Reads)
 		p.heard.Store(true)
 	case refused && errors.Is(err, wire.Unreachable) && time.Since(p.disowned) >= silentTicks*tick:
 		// The store's own word that its disk hangs. Between whiles, it can still be read if no other has a copy.

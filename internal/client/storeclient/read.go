@@ -154,6 +154,10 @@ func (r *reading) tryEach(ctx context.Context) error {
 			return nil
 		case ctx.Err() != nil:
 			return ended(ctx)
+		case h.spare && errors.Is(err, wire.Declined): // it may yet be needed in earnest
+			r.client.spareRefused.Store(new(time.Now()))
+			h.spare = false
+			holders = append(holders, h)
 		case err == errOvertaken:
 			holders = append(holders, h)
 		case errors.Is(err, wire.Damaged), errors.Is(err, wire.NotFound):
@@ -196,6 +200,7 @@ type holder struct {
 	copy  *wire.Copy
 	store *wire.StoreInfo
 	cost  int
+	spare bool // see spare.go
 }
 
 // What each drawback adds to a holder's cost.
@@ -222,7 +227,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 			continue
 		}
 		health := c.health(store)
-		h := holder{r.Blob.Copies[i], store, health.load}
+		h := holder{copy: r.Blob.Copies[i], store: store, cost: health.load}
 		if r.Repair && r.Length <= SmallBlob { // the first is the one that this store is likely to be connected to
 			h.cost = i
 		}
@@ -246,6 +251,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		holders = append(holders, h)
 	}
+	r.spreadOver(holders)
 	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.cost, b.cost) })
 	return holders, nil
 }
@@ -322,7 +328,7 @@ func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
 		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
 		Offset: uint64(r.Offset), Length: uint64(r.Length),
 		Pass:   r.Blob.PassFor(uint64(r.Offset), uint64(r.Length)),
-		Repair: r.Repair, Far: int(h.store.Site) != c.site,
+		Repair: r.Repair, Far: int(h.store.Site) != c.site, Spare: h.spare,
 	}
 	if r.list != nil {
 		first := r.list[0]

@@ -25,6 +25,7 @@ type StorePing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       uint32                 `protobuf:"varint,1,opt,name=uploads,proto3" json:"uploads,omitempty"` // in the reply: the large ones that the store has in hand
 	Stalled       bool                   `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"` // in the reply: the disk is keeping something waiting, though it may only be busy
+	Reads         uint32                 `protobuf:"varint,80,opt,name=reads,proto3" json:"reads,omitempty"`    // in the reply: the long ones that the store has in hand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +72,13 @@ func (x *StorePing) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *StorePing) GetReads() uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
 }
 
 // CopyName names one copy on the store that is asked.
@@ -973,6 +981,7 @@ type ReadCopy struct {
 	// In protocol 8: where each of several ranges begins and ends, in rising order. The pass covers them all, and length is their
 	// sum, which must fit one chunk. offset is then the blob's size, so that a store which knew no lists would refuse.
 	Bounds        []uint64 `protobuf:"varint,80,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	Spare         bool     `protobuf:"varint,81,opt,name=spare,proto3" json:"spare,omitempty"` // in protocol 8, with far: another copy will do, so the store answers Declined rather than wait long for the link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1070,13 @@ func (x *ReadCopy) GetBounds() []uint64 {
 		return x.Bounds
 	}
 	return nil
+}
+
+func (x *ReadCopy) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 type TopUpRequest struct {
@@ -1658,10 +1674,11 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"?\n" +
+	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"U\n" +
 	"\tStorePing\x12\x18\n" +
 	"\auploads\x18\x01 \x01(\rR\auploads\x12\x18\n" +
-	"\astalled\x18\x02 \x01(\bR\astalled\"[\n" +
+	"\astalled\x18\x02 \x01(\bR\astalled\x12\x14\n" +
+	"\x05reads\x18P \x01(\rR\x05reads\"[\n" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +
@@ -1736,7 +1753,7 @@ const file_store_proto_rawDesc = "" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
-	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xf9\x01\n" +
+	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\x8f\x02\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
@@ -1745,7 +1762,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
 	"\x03far\x18\x06 \x01(\bR\x03far\x12$\n" +
 	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\x12\x16\n" +
-	"\x06bounds\x18P \x03(\x04R\x06boundsJ\x04\b\x14\x10\x15\"\x89\x01\n" +
+	"\x06bounds\x18P \x03(\x04R\x06bounds\x12\x14\n" +
+	"\x05spare\x18Q \x01(\bR\x05spareJ\x04\b\x14\x10\x15\"\x89\x01\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\x12\x1d\n" +

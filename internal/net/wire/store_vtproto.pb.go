@@ -27,6 +27,7 @@ func (m *StorePing) CloneVT() *StorePing {
 	r := new(StorePing)
 	r.Uploads = m.Uploads
 	r.Stalled = m.Stalled
+	r.Reads = m.Reads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,7 @@ func (m *ReadCopy) CloneVT() *ReadCopy {
 	r.Repair = m.Repair
 	r.Far = m.Far
 	r.Pass = m.Pass.CloneVT()
+	r.Spare = m.Spare
 	if rhs := m.Bounds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -572,6 +574,9 @@ func (this *StorePing) EqualVT(that *StorePing) bool {
 		return false
 	}
 	if this.Stalled != that.Stalled {
+		return false
+	}
+	if this.Reads != that.Reads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1002,6 +1007,9 @@ func (this *ReadCopy) EqualVT(that *ReadCopy) bool {
 			return false
 		}
 	}
+	if this.Spare != that.Spare {
+		return false
+	}
 	if !this.Pass.EqualVT(that.Pass) {
 		return false
 	}
@@ -1392,6 +1400,13 @@ func (m *StorePing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reads))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Stalled {
 		i--
@@ -2308,6 +2323,18 @@ func (m *ReadCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Spare {
+		i--
+		if m.Spare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Bounds) > 0 {
 		var pksize2 int
 		for _, num := range m.Bounds {
@@ -2986,6 +3013,9 @@ func (m *StorePing) SizeVT() (n int) {
 	if m.Stalled {
 		n += 2
 	}
+	if m.Reads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reads))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3338,6 +3368,9 @@ func (m *ReadCopy) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Spare {
+		n += 3
+	}
 	if m.Pass != nil {
 		l = m.Pass.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3638,6 +3671,25 @@ func (m *StorePing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reads", wireType)
+			}
+			m.Reads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reads |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5974,6 +6026,26 @@ func (m *ReadCopy) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bounds", wireType)
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pass", wireType)

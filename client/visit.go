@@ -78,6 +78,7 @@ type tour struct {
 // ofOneFile are the failures after which the next file may fare better.
 var ofOneFile = []error{
 	wire.AccessDenied, wire.NotPermitted, wire.Invalid, wire.NotSupported, wire.NoSpace, wire.OverQuota, wire.TooLarge, wire.Changed, wire.Damaged,
+	wire.Immutable,
 }
 
 func (t *tour) check(ctx context.Context, e *Entry, err error) {

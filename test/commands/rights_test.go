@@ -165,3 +165,22 @@ func TestRightsAreSetOnlyIfTheyAreStillWhatWasRead(t *testing.T) {
 		t.Errorf("the directory is %v: %v", info, err)
 	}
 }
+
+func TestX4582AnImmutablePartDoesNotKeepTheRestShared(t *testing.T) {
+	_, m, here, there := startTwoCentres(t)
+	home := here + "/ada"
+	m.expect(localAda, home, "chmod 711 .; umask 077; mkdir -p t/env t/sub; touch t/env/f t/sub/g; twinfs share t --with bob; twinfs immutable on t/env", ok)
+	m.expect(localAda, home, "twinfs share t --remove bob", failed, home+"/t/env/f: the tree is immutable", "it failed for 2 files, and did the rest")
+	m.expect(localAda, home, "getfacl -Rs t/sub; twinfs share t --list", ok, "!# file", "partly removed")
+	m.expect(localBob, there+"/ada", "cat t/sub/g", denied)
+	m.expect(localAda, home, "twinfs chmod -R --json g+r t", failed, `"changed":3`, `"failed":2`)
+}
+
+func TestX4585RemovingAShareOpensNoFileThatWasClosedByName(t *testing.T) {
+	_, m, here, there := startTwoCentres(t)
+	home := here + "/ada"
+	m.expect(localAda, home, "chmod 711 .; umask 022; mkdir t; touch t/open t/closed; twinfs share t --with bob; twinfs setfacl -m u:bob:- t/closed", ok)
+	m.expect(localBob, there+"/ada", "cat t/closed", denied)
+	m.expect(localAda, home, "twinfs share t --remove bob; getfacl -s t t/open", ok, "!# file")
+	m.expect(localBob, there+"/ada", "cat t/closed", denied)
+}

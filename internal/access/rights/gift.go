@@ -43,12 +43,18 @@ func adjust(was acl.List, who acl.Entry, given uint16, kept standing) acl.List {
 		}
 	}
 	l.set(maskEntry, mask|given)
-	if kept.listed {
+	if kept.listed || shutsOut(was, has) {
 		l.set(who, has.rights&kept.rights&^(lost&mask)|given)
 	} else if !l.namesAnyone() {
 		l.strip()
 	}
 	return acl.List(l)
+}
+
+// shutsOut reports whether an entry keeps someone from reading what the mode opens. No share gives such an entry, and its removal would let them in.
+func shutsOut(l acl.List, has standing) bool {
+	open := draft(l).rightsOf(groupEntry)&draft(l).mask() | uint16(l.Mode()&7)
+	return has.listed && l[0].Perm&open&read&^has.rights != 0
 }
 
 // firstDefaults returns the default ACL of a directory that has none, before anyone is added. With a default ACL

@@ -40,6 +40,7 @@ func (d *Dir) RemoveTree(ctx context.Context, name string, top *Info) error {
 }
 
 // CheckWritable fails with syscall.EACCES unless the caller may make and remove names in d.
+// For the top of an immutable tree it fails with [ErrImmutable].
 func (d *Dir) CheckWritable(ctx context.Context) (err error) {
 	const writeAndSearch = 3
 	defer d.describe(ctx, &err, "access", ".")

@@ -184,3 +184,24 @@ func TestX4507APageStopsTellingOfACutThatHasHealed(t *testing.T) {
 	south.sees("1 file, 5 B")
 	s.sees("Safe at Northgate and Southmere")
 }
+
+func TestX4583AFolderWithAnImmutableTreeIsNeitherDeletedNorReplaced(t *testing.T) {
+	w, ada, _ := adasWorld(t)
+	ctx, files := t.Context(), w.ClientOf("ada", gridtest.North)
+	succeed(t, errors.Join(files.MkdirAll(ctx, "/run/env", 0o755), files.Mkdir(ctx, "/other", 0o755)))
+	names := []string{"/run/a", "/run/env/f", "/run/z"}
+	ada.makes(names...)
+	succeed(t, files.Freeze(ctx, "/run/env"))
+	job := w.bearer(t, w.issuer.Token(claims{"scope": "storage.read:/run storage.modify:/run"}))
+	for _, said := range []string{
+		ada.want(403, "DELETE /run", "").body, job.want(403, "DELETE /run", "").body,
+		ada.want(403, "MOVE /other", "", "Destination: /run").body, ada.want(403, "COPY /other", "", "Destination: /run").body,
+	} {
+		if !strings.Contains(said, `nothing was deleted: "/run/env" is immutable`) {
+			t.Errorf("it said %q", said)
+		}
+	}
+	for _, name := range names {
+		ada.holds(name, name)
+	}
+}

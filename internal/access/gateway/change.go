@@ -271,7 +271,7 @@ func (x *exchange) remove() error {
 	case info.IsDir() && version == (client.Version{}) && x.staleReads.WasFile(x.account.name, x.path):
 		return stalereads.ErrUnseen
 	case info.IsDir():
-		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path), x.refuseIfForbidden(x.path), x.refuseIfUnseen()); err != nil {
+		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfKept(x.path), x.refuseIfForbidden(x.path), x.refuseIfUnseen()); err != nil {
 			return err
 		}
 		if err = x.onTree(func() error { return x.grid.Recoverable().RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {

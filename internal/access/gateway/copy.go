@@ -66,7 +66,7 @@ func (x *exchange) destination(source string) (to destination, err error) {
 		err = at.MayRemove()
 	}
 	if err == nil && to.old != nil && to.old.IsDir() {
-		err = x.refuseIfSnapshots(to.path)
+		err = x.refuseIfKept(to.path)
 	}
 	return to, err
 }

@@ -14,11 +14,14 @@ import (
 
 // A tree is deleted in many steps. What would be sure to stop one of those is looked for first, so that the tree stays whole.
 
-// refuseIfSnapshots keeps a tree whole if its removal would stop at a project that has snapshots.
-func (x *exchange) refuseIfSnapshots(top string) error {
+// refuseIfKept keeps a tree whole if its removal would stop at a project that has snapshots, or at an immutable tree.
+func (x *exchange) refuseIfKept(top string) error {
 	return x.eachBelow(top, func(in *client.Dir, entry *client.Info) error {
 		if !entry.IsDir() {
 			return nil
+		}
+		if dir, err := in.Entry(entry).Dir(x.ctx); err == nil && errors.Is(dir.CheckWritable(x.ctx), client.ErrImmutable) {
+			return refuse(http.StatusForbidden, fmt.Sprintf("nothing was deleted: %q is immutable. Its owner can thaw it", dir.Path()))
 		}
 		project, err := in.Snapshots(x.ctx, entry.Name())
 		switch {

@@ -48,6 +48,10 @@ func (c *call) access(op *wire.Access) error {
 			return err
 		}
 	}
+	// Only the top is asked about its freeze, since nothing recalls the answers about what is below it.
+	if rights(op.Mask)&mayWrite != 0 && n.freezes.frozenAs != 0 {
+		return errImmutable
+	}
 	return c.require(n, rights(op.Mask))
 }
 

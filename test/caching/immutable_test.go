@@ -183,3 +183,67 @@ func TestWhatTheKernelKeepsOfAnImmutableTreeLetsNobodyIn(t *testing.T) {
 		}
 	}
 }
+
+func TestX4580ClosingAThawedTopShutsOutThoseWhoNeverAsked(t *testing.T) {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	const bob = 5002
+	g := start(t)
+	top := g.Mount(gridtest.North) + "/env"
+	fill(t, top, "old", 1, 1, 10)
+	g.Run("immutable", "on", "/env")
+	own := openPath(t, g.AddMount(gridtest.South, "--allow-other", "--default-permissions=false", "--subdir", "/env"))
+	read := func(uid uintptr, name string) error {
+		return as(uid, func() error {
+			path := fmt.Sprint("/proc/self/fd/", own, "/", name)
+			if name == "." {
+				_, err := os.ReadDir(path)
+				return err
+			}
+			return checkFile(path, "old", 10)
+		})
+	}
+	g.Run("immutable", "off", "/env")
+	must(t, os.Chmod(top, 0o700))
+	// Bob must not be seen before the kernel has it all, and then it answers him for as long as root keeps it filled.
+	for _, name := range []string{"d0/f000000", "."} {
+		must(t, read(0, name))
+	}
+	for _, name := range []string{"d0/f000000", "."} {
+		gridtest.Eventually(t, "Bob's refusal of "+name, func() error {
+			if mine, his := read(0, name), read(bob, name); mine != nil || !errors.Is(his, unix.EACCES) {
+				return fmt.Errorf("root has %v, and then Bob %v", mine, his)
+			}
+			return nil
+		})
+	}
+}
+
+func TestX4581AFIFOInAnImmutableTreeJoinsNoTwoUsers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	const ada, bob = 5001, 5002
+	g := start(t)
+	top := g.Mount(gridtest.North) + "/env"
+	must(t, errors.Join(os.Mkdir(top, 0o755), unix.Mkfifo(top+"/pipe", 0o600), os.Chown(top+"/pipe", ada, ada)))
+	g.Run("immutable", "on", "/env")
+	inside := openPath(t, g.AddMount(gridtest.South, "--allow-other", "--default-permissions=false")+"/env")
+	open := func(uid uintptr) (fd int) {
+		must(t, as(uid, func() (err error) {
+			fd, err = unix.Openat(inside, "pipe", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+			return err
+		}))
+		t.Cleanup(func() { unix.Close(fd) })
+		return fd
+	}
+	_, err := unix.Write(open(ada), []byte("secret"))
+	must(t, err)
+	if n, err := unix.Read(open(bob), make([]byte, 10)); err != unix.EAGAIN {
+		t.Errorf("Bob read %d bytes from Ada's FIFO: %v", n, err)
+	}
+	if n, err := unix.Read(open(ada), make([]byte, 10)); n != len("secret") {
+		t.Errorf("Ada read %d bytes from her own FIFO: %v", n, err)
+	}
+}

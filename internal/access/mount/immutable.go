@@ -40,7 +40,7 @@ func (s *snapshots) enterFrozen(c *call, dir *node, top *wire.Ref, stale bool) (
 }
 
 func (s *snapshots) foundFrozen(top *wire.Attr, parentNumber uint64) *snapshotNode {
-	n := s.nodes.remember(top.Ino, top, s.loanOf)
+	n := s.nodes.remember(top.Ino, top, 0, s.loanOf)
 	n.of.immutable.Store(true)
 	n.parentNumber.Store(parentNumber)
 	return n

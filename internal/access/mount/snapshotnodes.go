@@ -79,6 +79,7 @@ type snapshotKey struct {
 	// snapshot that was never committed, and whose number has been given again.
 	generation uint64
 	ctime      int64
+	user       uint32 // of a FIFO or a socket that is not to be shared
 }
 
 type snapshotTable struct {
@@ -112,9 +113,9 @@ func (t *snapshotTable) of(snapshot uint64) (dirs, others []uint64) {
 }
 
 // remember counts one more reference by the kernel, to a file that was reached through a project's top.
-// A snapshot's first node is its top.
-func (t *snapshotTable) remember(top uint64, a *wire.Attr, newLoan func(top *wire.Ref) *kernelcache.Loan) *snapshotNode {
-	key := snapshotKey{top: top, snapshot: a.Snapshot, ino: a.Ino}
+// A snapshot's first node is its top. Nodes that are for different users are apart.
+func (t *snapshotTable) remember(top uint64, a *wire.Attr, user uint32, newLoan func(top *wire.Ref) *kernelcache.Loan) *snapshotNode {
+	key := snapshotKey{top: top, snapshot: a.Snapshot, ino: a.Ino, user: user}
 	if a.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		key.generation, key.ctime = a.Generation, a.Ctime
 	}

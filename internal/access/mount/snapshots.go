@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
@@ -46,7 +47,7 @@ func (w withSnapshots) lookup(c *call, name string) (stat, error) {
 }
 
 func (s *snapshots) foundList(list *wire.Attr, parentNumber uint64, stale bool) stat {
-	n := s.nodes.remember(list.Ino, list, nil)
+	n := s.nodes.remember(list.Ino, list, 0, nil)
 	n.parentNumber.Store(parentNumber)
 	n.stale.Store(stale)
 	return s.statOf(n, list)
@@ -97,7 +98,12 @@ func (s *snapshots) lookup(c *call, name string) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
-	n := s.nodes.remember(dir.key.top, step.Found, s.loanOf)
+	var user uint32
+	// The kernel opens a FIFO or a socket by itself, and joins all who have its node.
+	if kind := step.Found.Mode & unix.S_IFMT; !c.fs.kernelJudges && (kind == unix.S_IFIFO || kind == unix.S_IFSOCK) {
+		user, step.Apart = c.from.Uid, true
+	}
+	n := s.nodes.remember(dir.key.top, step.Found, user, s.loanOf)
 	n.plantedFor.set(c.from.Uid, planted)
 	n.foundAt.Store(&snapshotPlace{dir, name})
 	n.parentNumber.Store(dir.found.Load().ShownIdentity())
@@ -126,6 +132,8 @@ func (l snapshotLender) Admit(ctx context.Context, who *wire.Caller) error {
 	reply, err := l.fs.router.Do(ctx, &wire.Request{Caller: who, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: l.top}}})
 	if reply.GetStale() {
 		return errMayBeStale
+	} else if reply.GetAttr().GetNarrowed() { // by a mount or a bind of the tree, one who is shut out can come in without being seen
+		return wire.AccessDenied
 	}
 	return err
 }
@@ -261,6 +269,9 @@ func (s *snapshots) openDir(c *call) (listing, error) {
 func (s *snapshotStream) list(c *call, offset uint64, add func(dirEntry) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.dir.isList() && c.fs.doesWithout(fuse.CAP_NO_OPENDIR_SUPPORT) {
+		s.dir.of.loan.Listing(s.dir.id)
+	}
 	if offset == 0 {
 		add(dirEntry{".", unix.S_IFDIR, c.fs.narrow(s.dir.found.Load().ShownIdentity())})
 	}

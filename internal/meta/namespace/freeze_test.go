@@ -216,3 +216,24 @@ func TestNothingIsFrozenUntilAnUpgradeIsFinished(t *testing.T) {
 	root.update(func(tx kv.Txn) error { tx.Delete(kv.ProtocolTable.Key()); return nil })
 	failsWith(t, ada.tryFreeze("env"), wire.NotSupported)
 }
+
+func TestX4584AttributesThatAreSetToWhatTheyWereAreRefusedToo(t *testing.T) {
+	_, ada, _ := envOf(t)
+	ada.must(ada.tryFreeze("env"))
+	ada.refused(wire.Immutable, ada.chmodOf("env/lib", 0o775))
+	ada.refused(wire.Immutable, &wire.SetAttr{File: ada.ref("env/lib/f"), Change: &wire.AttrChange{Gid: new(uint32(100))}})
+}
+
+func TestX4580AThawedTreeSaysWhenItsTopMayShutSomeoneOut(t *testing.T) {
+	_, ada, _ := envOf(t)
+	ada.ok(ada.chmodOf("env", 0o750))
+	ada.must(ada.tryFreeze("env"))
+	top := ada.stat("env").FrozenRef()
+	ada.ok(ada.freezeOf("env", wire.FreezeChange_THAW))
+	for mode, narrowed := range map[uint32]bool{0o750: false, 0o700: true, 0o705: true, 0o711: false} {
+		ada.ok(ada.chmodOf("env", mode))
+		if got := ada.ok(&wire.GetAttr{File: top}).Attr.Narrowed; got != narrowed {
+			t.Errorf("with a mode of %o it says %v", mode, got)
+		}
+	}
+}

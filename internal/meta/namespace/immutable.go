@@ -198,8 +198,9 @@ func (c *call) guardFrozen(before kv.Reader, req *wire.Request) error {
 			}
 		}
 	}
-	if leased := new(inode); (req.GetTakeRanges() != nil || req.GetSave().GetLease().GetFirst()) && leased.glance(c.r, req.Refs()[0].GetIno()) {
-		met = append(met, c.freezesOf(leased)...)
+	// A lease writes no inode, and attributes that are set to what they were change only the ctime.
+	if n := new(inode); (req.GetTakeRanges() != nil || req.GetSave().GetLease().GetFirst() || req.GetSetAttr() != nil) && n.glance(c.r, req.Refs()[0].GetIno()) {
+		met = append(met, c.freezesOf(n)...)
 	}
 	watching, err := c.atStage(met, snapshots.Attempted, snapshots.Frozen)
 	for _, s := range watching {
@@ -235,7 +236,7 @@ func (c *call) hasAltered(before kv.Reader, was *inode) bool {
 func (c *call) showFreeze(n *inode, attr *wire.Attr) {
 	switch {
 	case c.snapshot != nil:
-		attr.Thawed = c.snapshot.freeze.Stage == snapshots.Thawed
+		attr.Thawed, attr.Narrowed = c.snapshot.freeze.Stage == snapshots.Thawed, c.snapshot.narrowed
 	case n.freezes.frozenAs != 0 && c.mayReadFreezes():
 		attr.FrozenAs, attr.FrozenSignature = n.freezes.frozenAs, c.env.Seal.SnapshotSignature(c.holder, n.ino, n.freezes.frozenAs)
 	}
@@ -250,7 +251,8 @@ func (c *call) readFrozen(req *wire.Request, ref *wire.Ref, s *snapshots.Snapsho
 	if !c.mayReadFreezes() {
 		return errOutOfScope
 	}
-	if err := c.refuseIfShutOut(s); err != nil {
+	narrowed, err := c.refuseIfShutOut(s)
+	if err != nil {
 		return err
 	}
 	lookup := req.GetLookup()
@@ -265,26 +267,29 @@ func (c *call) readFrozen(req *wire.Request, ref *wire.Ref, s *snapshots.Snapsho
 		return err
 	}
 	return c.within(s.Freeze.Top, s.Number, func() error {
-		c.snapshot.freeze = s.Freeze
+		c.snapshot.freeze, c.snapshot.narrowed = s.Freeze, narrowed
 		return c.readAny(req)
 	})
 }
 
 // refuseIfShutOut ends the use of a thawed tree's snapshot for those who could enter its top, and now cannot.
-func (c *call) refuseIfShutOut(s *snapshots.Snapshot) error {
+// It tells the others whether there may be any such, since a kernel's cache would let those in too.
+func (c *call) refuseIfShutOut(s *snapshots.Snapshot) (narrowed bool, _ error) {
 	var top inode
 	if s.Freeze.Stage != snapshots.Thawed || !top.glance(c.r, s.Freeze.Top) {
-		return nil
+		return false, nil
 	}
 	c.rests.on(wire.InodeSubject(top.ino))
 	c.passDelegated(&top)
-	if c.permits(&top, mayExec) {
-		return nil
+	if top.access == nil && top.mode&0o111 == 0o111 {
+		return false, nil
 	}
-	if then, _ := readSnapshot(c.r, top.ino, s.Number).inode(top.ino); then != nil && !c.permits(then, mayExec) {
-		return nil // the caller has come by way of a mount of some part, and never passed the top
+	then, _ := readSnapshot(c.r, top.ino, s.Number).inode(top.ino)
+	// Someone who could not enter it then has come by way of a mount of some part, and never passed the top.
+	if !c.permits(&top, mayExec) && (then == nil || c.permits(then, mayExec)) {
+		return true, wire.AccessDenied
 	}
-	return wire.AccessDenied
+	return then == nil || then.mode != top.mode || then.uid != top.uid || then.gid != top.gid || !slices.Equal(then.access, top.access), nil
 }
 
 func (c checker) checkFreezes(n *inode) {

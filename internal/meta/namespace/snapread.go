@@ -27,8 +27,9 @@ var (
 // With the number wire.SnapshotList it shows the present.
 type snapshotReader struct {
 	snapshots.View
-	project uint64 // or the top of a frozen tree
-	freeze  snapshots.Freeze
+	project  uint64 // or the top of a frozen tree
+	freeze   snapshots.Freeze
+	narrowed bool // as in wire.Attr
 }
 
 func readSnapshot(present kv.Reader, project, number uint64) *snapshotReader {

@@ -108,7 +108,7 @@ var kinds = [...]struct {
 	Held:           {"another client holds the directory", syscall.EBUSY},
 	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
 	OutOfOrder:     {"an earlier change has not been made", syscall.EIO},
-	Busy:           {"another client is slow to give the directory back", syscall.EBUSY},
+	Busy:           {"it is busy", syscall.EBUSY},
 	Immutable:      {"the tree is immutable", syscall.EROFS},
 	TooManyOpen:    {"too many open files", syscall.ENFILE},
 	Recalling:      {"the change waits for a recall", syscall.EIO},

@@ -477,7 +477,8 @@ type Attr struct {
 	// For the top of an immutable tree, in the present: the number of the tree's snapshot, and the top's handle signature there.
 	FrozenAs        uint64 `protobuf:"varint,90,opt,name=frozen_as,json=frozenAs,proto3" json:"frozen_as,omitempty"`
 	FrozenSignature uint64 `protobuf:"fixed64,91,opt,name=frozen_signature,json=frozenSignature,proto3" json:"frozen_signature,omitempty"`
-	Thawed          bool   `protobuf:"varint,92,opt,name=thawed,proto3" json:"thawed,omitempty"` // it is in the snapshot of a tree that is no longer immutable
+	Thawed          bool   `protobuf:"varint,92,opt,name=thawed,proto3" json:"thawed,omitempty"`      // it is in the snapshot of a tree that is no longer immutable
+	Narrowed        bool   `protobuf:"varint,170,opt,name=narrowed,proto3" json:"narrowed,omitempty"` // that tree's top has since been given other rights, which may shut someone out
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -662,6 +663,13 @@ func (x *Attr) GetFrozenSignature() uint64 {
 func (x *Attr) GetThawed() bool {
 	if x != nil {
 		return x.Thawed
+	}
+	return false
+}
+
+func (x *Attr) GetNarrowed() bool {
+	if x != nil {
+		return x.Narrowed
 	}
 	return false
 }
@@ -1958,7 +1966,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
 	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\x12#\n" +
-	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xb9\x04\n" +
+	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xd6\x04\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1985,7 +1993,8 @@ const file_types_proto_rawDesc = "" +
 	"\x06joined\x18\x13 \x01(\x03R\x06joined\x12\x1b\n" +
 	"\tfrozen_as\x18Z \x01(\x04R\bfrozenAs\x12)\n" +
 	"\x10frozen_signature\x18[ \x01(\x06R\x0ffrozenSignature\x12\x16\n" +
-	"\x06thawed\x18\\ \x01(\bR\x06thawedJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\x06thawed\x18\\ \x01(\bR\x06thawed\x12\x1b\n" +
+	"\bnarrowed\x18\xaa\x01 \x01(\bR\bnarrowedJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
 	"\x06Digest\x129\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +

@@ -33,7 +33,7 @@ const (
 
 // A Lender is the mount's side of one snapshot.
 type Lender interface {
-	// Admit returns nil if a user surely may enter the snapshot just now.
+	// Admit returns nil if a user surely may enter the snapshot just now. It may also refuse because of others, who need not ask.
 	Admit(context.Context, *wire.Caller) error
 	// Nodes returns those that the kernel has of it.
 	Nodes() (dirs, others []uint64)
@@ -79,6 +79,7 @@ type Step struct {
 	Dir   *wire.Attr // nil for the top
 	Found *wire.Attr // nil if the name is free
 	Stale bool       // the answer possibly is, or the path to it
+	Apart bool       // another user would be given another node
 }
 
 // Terms returns those of the step's reply.
@@ -89,7 +90,7 @@ func (l *Loan) Terms(s Step) (terms Terms) {
 	if terms.Attrs = l.lend(s, now); terms.Attrs == 0 {
 		return terms
 	}
-	if s.Dir != nil && l.mount.expiresNames && l.mount.showsAnyone(s.Dir, s.Found) && len(l.names) < maxLent {
+	if s.Dir != nil && !s.Apart && l.mount.expiresNames && l.mount.showsAnyone(s.Dir, s.Found) && len(l.names) < maxLent {
 		terms.Name, l.names = terms.Attrs, append(l.names, lentName{s.In, s.Name, now})
 	}
 	return terms
@@ -122,7 +123,7 @@ func (l *Loan) lend(s Step, now time.Time) time.Duration {
 	if !l.watched {
 		l.watched = l.mount.workers.Spawn(l.watch)
 	}
-	if l.withdrawn {
+	if l.withdrawn || s.Found.GetNarrowed() {
 		return 0
 	}
 	l.lastLent = now

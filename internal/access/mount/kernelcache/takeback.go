@@ -28,6 +28,14 @@ func (l *Loan) Withdrawn() bool {
 	return l.withdrawn
 }
 
+// Listing comes before each reply with a directory's entries, on a mount whose kernel opens directories by itself. That keeps
+// every listing for all users, but uses none that lacks a page, and asks once more than there are entries for.
+func (l *Loan) Listing(dir uint64) {
+	if l.Withdrawn() {
+		l.mount.kernel.DropPages(dir, ranges.All)
+	}
+}
+
 func (l *Loan) watch(ctx context.Context) {
 	for again := true; again; again = wait.Sleep(ctx, watchEvery) && l.staysWatched() {
 		if !l.anyRefused(ctx) {

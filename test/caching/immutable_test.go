@@ -185,6 +185,7 @@ func TestWhatTheKernelKeepsOfAnImmutableTreeLetsNobodyIn(t *testing.T) {
 }
 
 func TestX4580ClosingAThawedTopShutsOutThoseWhoNeverAsked(t *testing.T) {
+	gridtest.Long(t)
 	if os.Geteuid() != 0 {
 		gridtest.Skip(t, "only root can act as several users")
 	}
@@ -221,6 +222,7 @@ func TestX4580ClosingAThawedTopShutsOutThoseWhoNeverAsked(t *testing.T) {
 }
 
 func TestX4581AFIFOInAnImmutableTreeJoinsNoTwoUsers(t *testing.T) {
+	gridtest.Long(t)
 	if os.Geteuid() != 0 {
 		gridtest.Skip(t, "only root can act as several users")
 	}

@@ -167,6 +167,7 @@ func TestRightsAreSetOnlyIfTheyAreStillWhatWasRead(t *testing.T) {
 }
 
 func TestX4582AnImmutablePartDoesNotKeepTheRestShared(t *testing.T) {
+	gridtest.Long(t)
 	_, m, here, there := startTwoCentres(t)
 	home := here + "/ada"
 	m.expect(localAda, home, "chmod 711 .; umask 077; mkdir -p t/env t/sub; touch t/env/f t/sub/g; twinfs share t --with bob; twinfs immutable on t/env", ok)
@@ -177,6 +178,7 @@ func TestX4582AnImmutablePartDoesNotKeepTheRestShared(t *testing.T) {
 }
 
 func TestX4585RemovingAShareOpensNoFileThatWasClosedByName(t *testing.T) {
+	gridtest.Long(t)
 	_, m, here, there := startTwoCentres(t)
 	home := here + "/ada"
 	m.expect(localAda, home, "chmod 711 .; umask 022; mkdir t; touch t/open t/closed; twinfs share t --with bob; twinfs setfacl -m u:bob:- t/closed", ok)

@@ -57,6 +57,7 @@ func TestChmodChgrpAndSetfaclDoWhatTheirTwinsDo(t *testing.T) {
 	}
 	m.expect(localCarol, home, "twinfs chmod --json -R 777 ours/outside", failed, home+"/ours/outside: ", "not permitted", `"failed":1`)
 	m.expect(stranger, home, "twinfs setfacl -m o:rw ours/outside", failed, "not permitted")
+	m.expect(localAda, home, "mkdir -p v/frozen v/live; twinfs immutable on v/frozen; twinfs chmod -R 700 v || stat -c live=%a v/live", "failed for 1 file", "live=700")
 	m.expect(localAda, home, "twinfs chmod -w probe", failed, "write --")
 	m.expect(localAda, home, "twinfs setfacl -m u:nobody-at-all:r probe", failed, "neither this machine nor the grid")
 }

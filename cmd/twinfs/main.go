@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -58,6 +59,7 @@ func register(group string, build func(*app) *cobra.Command) {
 }
 
 func main() {
+	runtime.MemProfileRate = 8 << 20 // a busy server allocates a gigabyte a second, and the usual samples took 2% of its time
 	procs.PaceCollector()
 	procs.Most()
 	time.Local = human.Zone(os.Getenv("TZ"))

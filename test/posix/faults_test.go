@@ -46,11 +46,16 @@ func TestMountsUnderFaults(t *testing.T) {
 func killedMount(t *testing.T, g *gridtest.Grid, mounts twins) {
 	extra := mountAgain(t, g)
 	file := twins{extra.dir, mounts.there}.fresh(t).join("file")
-	here, there := openBoth(t, file)
-	must(t, flock(here, unix.LOCK_EX))
-	write(t, here, "unsaved")
-	must(t, extra.process.Process.Kill())
-	_ = extra.process.Wait()
+	var here, there *os.File
+	func() {
+		syscall.ForkLock.RLock() // another test's fork would close a copy of the descriptor, and so save
+		defer syscall.ForkLock.RUnlock()
+		here, there = openBoth(t, file)
+		must(t, flock(here, unix.LOCK_EX))
+		write(t, here, "unsaved")
+		must(t, extra.process.Process.Kill())
+		_ = extra.process.Wait()
+	}()
 	if here.Close() == nil {
 		t.Error("a close succeeded on a dead mount")
 	}

@@ -254,6 +254,9 @@ func (x *watches) landName(f *Flight, part int, reply *wire.Reply) {
 	default:
 		x.forget(w, name)
 	}
+	if made := f.req.GetCreate(); made.GetMode()&syscall.S_IFMT == syscall.S_IFLNK && reply.GetCreated() && x.files[made.Ino] != nil {
+		x.files[made.Ino].target = made.Target
+	}
 }
 
 func (x *watches) landInode(f *Flight, ino uint64, reply *wire.Reply) {

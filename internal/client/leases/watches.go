@@ -60,6 +60,7 @@ type watchedInode struct {
 	in      *watch
 	attr    *wire.Attr // nil if a server must be asked
 	grant   *wire.Grant
+	target  []byte // of a symbolic link that this client has made
 	changed time.Time
 }
 
@@ -150,6 +151,10 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 		}
 	case e.CachedAs == wire.AsksOpen:
 		return x.open(x.inode(req.Caller, part.Ref.GetIno()))
+	case e.CachedAs == wire.AsksLink:
+		if n := x.inode(req.Caller, part.Ref.GetIno()); n != nil && n.target != nil {
+			return &wire.Reply{Data: n.target}
+		}
 	case e.CachedAs == wire.AsksXattr, e.CachedAs == wire.AsksXattrNames:
 		if n := x.inode(req.Caller, part.Ref.GetIno()); n != nil {
 			return cache.InferXattrs(n.attr, e.CachedAs, string(e.Detail))

@@ -96,7 +96,7 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 	f.keys = f.room[:0]
 	create := req.GetCreate()
 	kind := create.GetMode() & syscall.S_IFMT
-	mayAsk, watched := mayAsk && req.Caller != nil && !create.GetAnswered(), false
+	mayAsk, watched, statted := mayAsk && req.Caller != nil && !create.GetAnswered(), false, false
 	for _, p := range f.parts {
 		ino := p.Ref.GetIno()
 		w, _ := x.find(ino)
@@ -115,6 +115,7 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 				x.end(x.byDir[w.entries[name].ino])
 			}
 			x.forget(w, name)
+			statted, w.statted, w.opens = statted || w.statted, false, 0
 		} else if mayAsk && !(x.remote && kind == syscall.S_IFREG && x.askForNames(f, p.Ref)) {
 			x.want(f, ino)
 		}
@@ -127,8 +128,9 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 			f.watching.Parent = dir
 		}
 	}
-	// The plain reply to a save or a creation has the file. The directory's times are of no use beside other changes.
-	plainWillDo := req.GetSave() != nil || create != nil && (create.Answered || x.isBusy(timesKey(create.Dir.GetIno())))
+	// The plain reply to a save or a creation has the file. The directory's times are of no use beside other changes,
+	// and are worth the primary's while for a deferred creation only if a program has been looking at them.
+	plainWillDo := req.GetSave() != nil || create != nil && (create.Answered && !statted || x.isBusy(timesKey(create.Dir.GetIno())))
 	if watched && !plainWillDo && f.watching == nil {
 		f.watching = new(wire.Watching)
 	}

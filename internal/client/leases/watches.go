@@ -18,6 +18,8 @@ const (
 	maxWatchedNames = 1 << 16 // in all watches
 	// justChanged is for how long after a change a watch answers an open, for which it has no layout.
 	justChanged = time.Second
+	// readAfter is how many opens, with no change between them, show that a directory is no longer being filled but read.
+	readAfter = 4
 )
 
 // watches are all of a client's.
@@ -43,6 +45,8 @@ type watch struct {
 	self      watchedInode
 	offered   time.Time // see isWorthCaching
 	lagging   bool      // the directory's times and count of links may be out of date
+	statted   bool      // those have been asked for since its entries last changed
+	opens     int       // of its files, likewise
 
 	// entries has every name that has been changed since the watch began. If complete is set, any other name is free.
 	entries  map[string]watchedEntry
@@ -146,6 +150,9 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 			return &wire.Reply{Attr: w.self.attr, Resolved: 1}
 		}
 	case e.CachedAs == wire.AsksAttr:
+		if w := x.byDir[part.Ref.GetIno()]; w != nil {
+			w.statted = true
+		}
 		if n := x.inode(req.Caller, part.Ref.GetIno()); n != nil {
 			return &wire.Reply{Attr: n.attr}
 		}
@@ -219,7 +226,9 @@ func (x *watches) open(n *watchedInode) *wire.Reply {
 	case n.grant != nil && x.now().Sub(n.changed) < justChanged:
 		return &wire.Reply{Attr: n.attr, Grant: n.grant, CachedFor: int64(justChanged)}
 	case !isDir(n.attr) && x.order.Front() != n.in.place, !isDir(n.attr) && x.now().Sub(x.lastChange) > justChanged/8:
-		x.end(n.in)
+		if n.in.opens++; n.in.opens >= readAfter {
+			x.end(n.in)
+		}
 	}
 	return nil
 }

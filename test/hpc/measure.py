@@ -5,6 +5,7 @@ usage: measure.py TWINFS CASE...
 
 The cases are in CASES, below. After each figure come the requests that the metadata servers had meanwhile.
 "rendezvous" needs PyTorch, in the Python that $TORCH_PYTHON names. "sh:SCRIPT" times a script in an empty directory.
+$MACHINES is the number of mounts, at least three.
 """
 
 import collections
@@ -30,7 +31,7 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).parent.parent / "finds"))
 from harness import Grid
 
-USER, MACHINES = 2001, 7
+USER, MACHINES = 2001, int(os.environ.get("MACHINES", "7"))
 now = time.monotonic
 servers: list[str] = []  # the addresses of their metrics
 
@@ -49,8 +50,8 @@ def requests() -> collections.Counter[str]:
 def timed(what: str, figure: Callable[[float], str]) -> Iterator[None]:
     before, began = requests(), now()
     yield
-    took = now() - began
-    print(f"{what}: {figure(took)}   ({', '.join(f'{n} {kind}' for kind, n in (requests() - before).most_common(9))})", flush=True)
+    shown = figure(now() - began)
+    print(f"{what}: {shown}   ({', '.join(f'{n} {kind}' for kind, n in (requests() - before).most_common(9))})", flush=True)
 
 
 def each(count: int) -> Callable[[float], str]:
@@ -143,12 +144,15 @@ def publish(dirs: list[Path]) -> None:
 
 
 def crowd(dirs: list[Path]) -> None:
-    """Sixteen ranks on each machine fill one directory."""
+    """32 ranks on each machine fill one directory."""
     for way in "plainly", "with a rename":
         (dirs[0] / way).mkdir()
 
-        def work(r: int, way: str = way, end: float = now() + 3) -> int:
-            top = dirs[r % MACHINES] / way
+        start = now() + 3  # when all have been forked
+
+        def work(r: int, way: str = way, start: float = start) -> int:
+            top, end = dirs[r % MACHINES] / way, start + 4
+            time.sleep(max(start - now(), 0))
             for i in itertools.count():
                 if now() > end:
                     break
@@ -157,8 +161,8 @@ def crowd(dirs: list[Path]) -> None:
                     os.rename(top / f".{r}-{i}", top / f"{r}-{i}")
             return i
 
-        with timed(f"{MACHINES} machines fill a directory {way}", lambda took: f"{sum(counts) / took:.0f} a second"):  # noqa: B023
-            counts = ranks(16 * MACHINES, work)
+        with timed(f"{MACHINES} machines fill a directory {way}", lambda _, start=start: f"{sum(counts) / (now() - start):.0f} a second"):  # noqa: B023
+            counts = ranks(32 * MACHINES, work)
 
 
 def deletes(dirs: list[Path]) -> None:

@@ -88,7 +88,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		doubts:       doubtTable{byReader: map[reader]*doubts{}},
 		rights:       rightsChecker{o.Protected, o.AllowOther && o.IDs.TellsUsersApart()},
 	}
-	fs.secondWalks.removals.Now = time.Now
+	fs.secondWalks.givingWay.Now = time.Now
 	fs.cache = kernelcache.New(kernelcache.Options{
 		Engine: o.Engine, Epoch: o.Router.Epoch, IDs: o.IDs, Machine: machine, Nodes: fs.nodes, StIno: fs.stIno,
 		KernelJudges: o.DefaultPermissions, SeveralUsers: fs.rights.severalUsers,

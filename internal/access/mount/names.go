@@ -146,6 +146,9 @@ func (l liveChanges) named(c *call, name string, a *wire.Attr) *node {
 }
 
 func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, error) {
+	if err := l.fs.secondWalks.beforeGiving(c, c.node(), name); err != nil {
+		return stat{}, err
+	}
 	if create.Mode&unix.S_IFMT == unix.S_IFREG {
 		return l.makeRegular(c, name, create)
 	}
@@ -165,6 +168,9 @@ func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, er
 
 func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 	file, dir := l.fs.node(id), c.node()
+	if err := l.fs.secondWalks.beforeGiving(c, dir, name); err != nil {
+		return stat{}, err
+	}
 	if err := l.fs.names.refuseStandIn(c, file); err != nil {
 		return stat{}, err
 	}

@@ -21,15 +21,11 @@ import (
 //  4. It sends the call again, and gets the outcome.
 //
 // If the second walk goes anywhere else, nothing has happened yet, and the call is an ordinary second try. After step 2 the
-// kernel could refuse only for a directory that it has removed meanwhile, so such a removal gives way. A kernel that
+// kernel could refuse only for a directory that it has removed meanwhile, so such a removal gives way (giveway.go). A kernel that
 // checks permissions could refuse for more, and so is never sent round. See journal/541-outside-the-kernels-locks.md.
 
-const (
-	// walkAgainWithin is how soon step 2 must follow step 1. A later walk could be another call's.
-	walkAgainWithin = time.Second
-	// makeWayWithin bounds the wait of a directory's removal, which has the parent's lock and so may be what step 3 waits for.
-	makeWayWithin = time.Second
-)
+// walkAgainWithin is how soon step 2 must follow step 1. A later walk could be another call's.
+const walkAgainWithin = time.Second
 
 // A postponed change is between steps 1 and 4.
 type postponed struct {
@@ -48,9 +44,9 @@ type secondWalks struct {
 	some     atomic.Bool // spares the lock
 	mu       sync.Mutex
 	byThread map[thread]*postponed
-	leaving  map[*node]int // the directories that are being removed, or are about to be
+	leaving  map[*node]int // the directories that are being removed
 
-	removals nodes.Retries[*node] // that have given way
+	givingWay nodes.Retries[*wayToGive]
 }
 
 func (s *secondWalks) of(by thread) *postponed {
@@ -109,6 +105,11 @@ func (s *secondWalks) change(c *call, send func(*call) error, at ...place) error
 			return p.outcome
 		}
 		return send(c)
+	}
+	if len(at) > 1 {
+		if err := s.beforeGiving(c, at[1].dir, at[1].name); err != nil {
+			return err
+		}
 	}
 	isOdd := func(e pathEnd) bool { return e.found != nil && !e.found.isPlain() }
 	if w == nil || !w.crowded || c.fs.kernelJudges || !endsThere(w) || w.ends[0].found == nil || slices.ContainsFunc(w.ends, isOdd) ||
@@ -202,6 +203,7 @@ func (s *secondWalks) begin(c *call, p *postponed) bool {
 	defer s.mu.Unlock()
 	for i, e := range p.ends {
 		changed := c.fs.lastNames.changesOf(e.dir, e.name).Load() != p.changes[i]
+		changed = changed || len(s.madeWhere(func(other pathEnd) bool { return other.dir == e.dir && other.name == e.name })) > 0
 		if changed || s.leaving[e.dir] > 0 || e.dir.Dead.Load() || e.found != nil && !e.found.isPlain() {
 			return false
 		}
@@ -224,68 +226,4 @@ func (p *postponed) repeat(c *call, name string) (s stat, repeated bool, err err
 	}
 	c.fs.nodes.Retain(e.found.ID)
 	return c.fs.statOf(e.found, c.inKernel(e.found).Repeated()), true, nil
-}
-
-// remove runs the removal of a directory, unless a change there is past step 2. That would be refused if the kernel
-// took its directory for dead, and it needs the lock that this request has. So the removal starts again, and waits for it in
-// awaitWay. If that is not enough the removal counts as the earlier of the two, or as following a rename into the directory.
-func (s *secondWalks) remove(c *call, dir *node, send func() error) error {
-	waiting, done := s.leave(dir)
-	defer done()
-	_, gaveWay := s.removals.Of(c.from.Pid)
-	switch s.removals.End(c.from.Pid); {
-	case len(waiting) == 0:
-		return send()
-	case gaveWay || c.fs.names.isLastTryToChange(c):
-		return errno(unix.ENOTEMPTY)
-	}
-	s.removals.Begin(c.from.Pid, dir, nodes.NoName, 2*makeWayWithin)
-	return errno(unix.ESTALE)
-}
-
-// leave returns the changes in a directory that are past step 2. No more get there until done is called.
-func (s *secondWalks) leave(dir *node) (waiting []*postponed, done func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, p := range s.byThread {
-		if p.begun && slices.ContainsFunc(p.ends, func(e pathEnd) bool { return e.dir == dir }) {
-			waiting = append(waiting, p)
-		}
-	}
-	if s.leaving == nil {
-		s.leaving = map[*node]int{}
-	}
-	s.leaving[dir]++
-	return waiting, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.leaving[dir]--; s.leaving[dir] == 0 {
-			delete(s.leaving, dir)
-		}
-	}
-}
-
-// awaitWay comes before each look-up.
-func (s *secondWalks) awaitWay(c *call) {
-	if !s.some.Load() {
-		return
-	}
-	dir, gaveWay := s.removals.Of(c.from.Pid)
-	if !gaveWay {
-		return
-	}
-	waiting, done := s.leave(dir)
-	defer done()
-	limit := time.After(makeWayWithin)
-	for _, p := range waiting {
-		select {
-		case <-p.ended:
-		case <-c.Done():
-			return
-		case <-limit:
-			s.removals.End(c.from.Pid) // so that its other look-ups do not wait too
-			c.fs.names.retries.Begin(c.from.Pid, c.systemCall(), nodes.NoName, nodes.RetryLife)
-			return
-		}
-	}
 }

@@ -24,6 +24,9 @@ func (r *run) claimTogether(ctx context.Context) {
 	const programs, jobs = 5, 4
 	for round := 0; wait.Sleep(ctx, rand.N(20*time.Second)); round++ {
 		dir, crowded := fmt.Sprint("claimed-", round), oneOf(r.clients...)
+		for crowded.Kind != adapter.KindMount {
+			crowded = oneOf(r.clients...)
+		}
 		err := errors.Join(crowded.Mkdir(dir), crowded.Mkdir(dir+"/done"))
 		for job := 0; job < jobs && err == nil; job++ {
 			err = crowded.Put(fmt.Sprint(dir, "/", job), nil, true)
@@ -66,7 +69,7 @@ func (r *run) claimTogether(ctx context.Context) {
 func (r *run) queryTogether(ctx context.Context) {
 	const turns, safeFor = 12, 15 * time.Second
 	for round := 0; wait.Sleep(ctx, rand.N(20*time.Second)); round++ {
-		name, began, held := path.Join(sideDir, fmt.Sprint("queried-", round)), time.Now(), map[*kernel.Thread]uint32{}
+		name, began, held := path.Join(sideDir, fmt.Sprint("queried-", round)), time.Now(), map[*kernel.Kernel]uint32{}
 		var work sync.WaitGroup
 		for _, m := range r.mounts {
 			k := m.incarnation.kernel
@@ -83,14 +86,14 @@ func (r *run) queryTogether(ctx context.Context) {
 					if f.Lock(t, fuse.FileLock{Typ: kind, Start: 2, End: 9}, true) != nil {
 						return
 					}
-					for _, other := range held {
-						if (kind == unix.F_WRLCK || other == unix.F_WRLCK) && time.Since(began) < safeFor {
+					for its, other := range held {
+						if (kind == unix.F_WRLCK || other == unix.F_WRLCK) && time.Since(began) < safeFor && !its.Aborted() {
 							r.trace.failf("%s was given a lock on %s that conflicts with another's", m.Name, name)
 						}
 					}
-					held[t] = kind
+					held[k] = kind
 					time.Sleep(rand.N(oneOf(time.Millisecond, 30*time.Millisecond)))
-					delete(held, t)
+					delete(held, k)
 					if f.Lock(t, fuse.FileLock{Typ: unix.F_UNLCK, End: oneOf[uint64](9, 1<<63-1)}, false) != nil {
 						return
 					}

@@ -160,7 +160,7 @@ func (f *File) Close(t *Thread) error {
 		if f.flocked {
 			release.ReleaseFlags, release.LockOwner = fuse.FUSE_RELEASE_FLOCK_UNLOCK, f.flockOwner()
 		}
-		if watcher, ok := k.handlers.(device.ReleaseWatcher); ok && !k.aborted() {
+		if watcher, ok := k.handlers.(device.ReleaseWatcher); ok && !k.Aborted() {
 			watcher.Releasing(f.handle)
 		}
 		k.post(func(fs fuse.RawFileSystem) {

@@ -53,12 +53,13 @@ func (k *Kernel) Attached() bool { return k.handlers != nil }
 
 // Abort fails all calls, now and later, as when the mount's process has died.
 func (k *Kernel) Abort() {
-	if !k.aborted() {
+	if !k.Aborted() {
 		close(k.ended)
 	}
 }
 
-func (k *Kernel) aborted() bool {
+// Aborted reports whether Abort has been called.
+func (k *Kernel) Aborted() bool {
 	select {
 	case <-k.ended:
 		return true
@@ -170,7 +171,7 @@ func (t *Thread) Signal(signal syscall.Signal) {
 // call runs a system call, which takes a moment even if it sends no request.
 func (t *Thread) call(number int, args [6]uint64, body func() error) error {
 	time.Sleep(time.Microsecond + rand.N(20*time.Microsecond))
-	if t.kernel.aborted() || !t.kernel.Attached() {
+	if t.kernel.Aborted() || !t.kernel.Attached() {
 		return syscall.ENOTCONN
 	}
 	t.number, t.args = number, args
@@ -212,7 +213,7 @@ type request func(fs fuse.RawFileSystem, cancel <-chan struct{}) fuse.Status
 func (t *Thread) send(r request) error { return t.kernel.send(t.interrupted, r) }
 
 func (k *Kernel) send(interrupted <-chan struct{}, r request) error {
-	if k.aborted() {
+	if k.Aborted() {
 		return syscall.ENOTCONN
 	}
 	reply := make(chan fuse.Status, 1)
@@ -230,7 +231,7 @@ func (k *Kernel) send(interrupted <-chan struct{}, r request) error {
 
 // post sends a request and does not wait.
 func (k *Kernel) post(r func(fuse.RawFileSystem)) {
-	if !k.aborted() {
+	if !k.Aborted() {
 		k.process.Go(func() { r(k.handlers) })
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // As in PyTorch's file:// rendezvous. The readers leave no gap, so without a queue the writer never finishes.
-func TestN1AWriterGetsItsLockAmongPollingReaders(t *testing.T) {
+func TestX4660AWriterGetsItsLockAmongPollingReaders(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=1")

@@ -333,3 +333,14 @@ func TestX400ASurrenderDoesNotLetAnAccountChangeBeforeAnsweredWork(t *testing.T)
 		s.resumes("quota")
 	}
 }
+
+func TestADirectoryWhoseDelegationWasRecalledMayStillBeHeld(t *testing.T) {
+	const dir, delegation = 10, 11
+	s := newStory(t)
+	ada, ends := s.mount("ada"), Ending{Subject: wire.HoldSubject(delegation), Dir: dir, Delegation: true}
+	s.table.Admit(s.now, Change[string]{Job: "end", Touched: []wire.Subject{wire.HoldSubject(dir), ends.Subject}, Record: 1, By: 2, Ends: ends})
+	s.want("a delegation", s.table.MayDelegate(s.now, ada, dir, 1), false)
+	s.want("a hold", s.table.MayHold(s.now, ada, dir, 1), true)
+	s.wait(sharedTime)
+	s.want("a later delegation", s.table.MayDelegate(s.now, ada, dir, 1), true)
+}

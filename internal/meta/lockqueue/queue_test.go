@@ -98,7 +98,7 @@ func TestWaitersKeepTheirOrderThoughTheyAskAgain(t *testing.T) {
 	}
 }
 
-func TestN1ReadersWaitBehindAWriter(t *testing.T) {
+func TestX4660ReadersWaitBehindAWriter(t *testing.T) {
 	s := newStory(t)
 	s.ask(wire.Lock_SHARED, 1)
 	s.ask(wire.Lock_EXCLUSIVE, 2)

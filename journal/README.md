@@ -357,3 +357,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [562. Commands in a container](562-commands-in-a-container.md).
 - [534. Copies within the grid](534-copies-within-the-grid.md). An upload whose parts are references.
 - [535. Both sites serve a crowd](535-both-sites-serve-a-crowd.md). Spare reads, which the link may decline.
+- [540. Ordinary tools wait only for their commits](540-tools-wait-only-for-their-commits.md). Attributes, watches, logs, a reader elsewhere, and four real tools.
+- [541. No round trip under the kernel's locks](541-outside-the-kernels-locks.md). Early look-ups, and a change that is made during the kernel's second walk.
+- [542. Locks are queued at the primary](542-locks-are-queued.md).
+- [543. Spare shared locks](543-spare-shared-locks.md). An unlock is put off for 50 ms.
+- [544. The ranges of a mount's several writers](544-ranges-of-several-writers.md).

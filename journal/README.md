@@ -347,6 +347,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
 - [458. Starved servers](458-starved-servers.md).
 - [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
+- [550. Immutable trees](550-immutable-trees.md). A snapshot of one tree, which only mounts enter, and a check that blocks nothing.
+- [551. The day of last reading](551-the-day-of-last-reading.md).
 - [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).
 - [570. Breaking the path of bytes and the slow machines](570-breaking-bytes-and-slow-machines.md). No loss; a gauge that the merge dropped; two judges and a test are mended.
 - [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.

@@ -364,3 +364,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [542. Locks are queued at the primary](542-locks-are-queued.md).
 - [543. Spare shared locks](543-spare-shared-locks.md). An unlock is put off for 50 ms.
 - [544. The ranges of a mount's several writers](544-ranges-of-several-writers.md).
+- [536. Queued direct reads](536-queued-direct-reads.md). 33 times as fast, and only on read-only mounts.

@@ -65,8 +65,8 @@ func submitAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset
 	return result
 }
 
-// tryAIO is submitAIO, but returns a failure as a negative errno.
-func tryAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset int) int64 {
+// tryAIO is submitAIO, but returns a failure as a negative errno. It calls the functions once the transfer has been submitted.
+func tryAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset int, meanwhile ...func()) int64 {
 	var aio uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aio)), 0); errno != 0 {
 		t.Fatal(errno)
@@ -78,6 +78,9 @@ func tryAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset in
 	defer pinned.Unpin()
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aio, 1, uintptr(unsafe.Pointer(&iocb))); errno != 0 {
 		t.Fatal(errno)
+	}
+	for _, do := range meanwhile {
+		do()
 	}
 	var event [4]int64
 	for errno := unix.EINTR; errno == unix.EINTR; {
@@ -113,6 +116,31 @@ func TestX603ADirectReadByAIOSeesAnotherMountsAppends(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	followByAIO(t, os.O_RDONLY|unix.O_DIRECT)
+}
+
+func TestAReadOnlyMountQueuesDirectReadsAndStillSeesAppends(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	file := twins{g.AddMount(gridtest.South, "--ro"), g.Mount(gridtest.North)}.join("log")
+	want := strings.Repeat("a", 1<<20)
+	save(t, file.there, want)
+	reader, writer := open(t, file.here, os.O_RDONLY|unix.O_DIRECT), open(t, file.there, os.O_WRONLY|os.O_APPEND)
+	buffer, err := unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer func() { must(t, unix.Munmap(buffer)) }()
+
+	// No store answers until the read has been submitted. So one that was made within that call would fail.
+	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
+	g.Pause(stores...)
+	if n := tryAIO(t, aioRead, 0, reader, buffer, 0, func() { g.Resume(stores...) }); n != 4096 || string(buffer) != want[:4096] {
+		t.Fatalf("the queued read gave %d", n)
+	}
+	write(t, writer, strings.Repeat("b", 4096))
+	must(t, writer.Sync())
+	if got := readByAIO(t, reader, len(want)); got != strings.Repeat("b", 4096) {
+		t.Errorf("of the appended block it read %d bytes: %.10q", len(got), got)
+	}
 }
 
 func TestX526SoDoesOneThroughADescriptorThatCanWrite(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 	// untilCtrlCInRead is for pages. The kernel interrupts no read ahead, and an error would
 	// be SIGBUS to a mapping. So they give way like a question, but only to a caller that is in a read.
 	untilCtrlCInRead
+	// untilStoppedInRead is for a direct read that the kernel may have queued. It then neither interrupts it, nor lets its caller die.
+	untilStoppedInRead
 )
 
 // signalCheckEvery is how often a slow call looks at its caller's signals.
@@ -115,7 +117,7 @@ func (c *call) systemCall() caller.Call {
 		return caller.Unknown
 	}
 	in := c.seen.Load()
-	if in == nil || c.patience == untilCtrlCInRead { // nobody need be waiting for pages
+	if in == nil || c.patience == untilCtrlCInRead || c.patience == untilStoppedInRead { // nobody need be waiting for pages
 		in = new(c.thread().Call(c.stepAside))
 		c.seen.Store(in)
 	}
@@ -175,6 +177,10 @@ func (c *call) abandoned() bool {
 	}
 	if c.patience == untilCtrlCInRead && c.thread().Signals().AskToStop() && c.systemCall().Reads() {
 		return true
+	}
+	if c.patience == untilStoppedInRead {
+		signals := c.thread().Signals()
+		return signals.Fatal() || signals.AskToStop() && c.systemCall().Reads()
 	}
 	select {
 	case <-c.interrupted:

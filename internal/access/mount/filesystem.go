@@ -42,6 +42,7 @@ type fileSystem struct {
 	kernelJudges bool // it checks permissions too
 
 	seesNobody    bool
+	queuesReads   bool // the kernel may send direct reads in the background
 	allowUnseen   bool
 	refusedUnseen sync.Once // logs it
 
@@ -82,6 +83,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		frozen:       o.frozen,
 		log:          o.Log,
 		allowUnseen:  o.AllowUnseen,
+		queuesReads:  o.ReadOnly,
 		kernelJudges: o.DefaultPermissions,
 		nodes:        nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
 		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}, nodes.Retries[slowRename]{Now: time.Now}},

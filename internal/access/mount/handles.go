@@ -86,6 +86,8 @@ func (h *handlers) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fu
 	t, patience := transfer{Offset: in.Offset, Flags: in.Flags, Cached: in.ReadFlags&fuse.READ_LOCKOWNER == 0}, untilCtrlC
 	if t.Cached {
 		patience = untilCtrlCInRead
+	} else if h.fs.queuesReads && t.Flags&unix.O_DIRECT != 0 {
+		patience = untilStoppedInRead
 	}
 	var n int
 	status := h.onFile(cancel, &in.InHeader, in.Fh, patience, func(c *call, f file) (err error) {

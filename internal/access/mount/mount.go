@@ -237,6 +237,11 @@ func kernelOptions(o Options) *fuse.MountOptions {
 		},
 	}
 	kernelcache.Negotiate(options, o.frozen.needsNoOpens())
+	// Queued direct reads then run at once: 33 times as fast, at a depth of 32 from a centre. It is off on a mount that can be written,
+	// since it also lets the parts of one direct write land in any order, outside the inode's lock. See journal/536-queued-direct-reads.md.
+	if o.ReadOnly {
+		options.ExtraCapabilities |= fuse.CAP_ASYNC_DIO
+	}
 	// This makes the kernel check permissions itself. Without it ACLs pass as attributes.
 	if o.DefaultPermissions {
 		options.ExtraCapabilities |= fuse.CAP_POSIX_ACL

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 // serve runs a coordinator. One that is hung answers a sender once, and then never.
-func serve(t *testing.T, g *testgrid.Grid, name string, ceiling float64, hung bool) (c *Coordinator, stop func()) {
+func serve(t testing.TB, g *testgrid.Grid, name string, ceiling float64, hung bool) (c *Coordinator, stop func()) {
 	node, _ := g.Node(name)
 	l, err := transport.Listen(node)
 	if err != nil {
@@ -53,7 +54,7 @@ func (h hanging) Pace(stream wire.Pacing_PaceServer) error {
 	return nil
 }
 
-func startPacer(t *testing.T, g *testgrid.Grid) *Pacer {
+func startPacer(t testing.TB, g *testgrid.Grid) *Pacer {
 	p, stop := Start(g.Dialer("northgate-store1"), quiet)
 	t.Cleanup(stop)
 	return p
@@ -144,4 +145,34 @@ func FuzzAsks(f *testing.F) {
 			t.Error("a sender that has left is still in the queue")
 		}
 	})
+}
+
+// BenchmarkAStormsPermits has 64 stores ask for a link of 10 GB/s, a part at a time. They send nothing.
+func BenchmarkAStormsPermits(b *testing.B) {
+	const stores, uploads, part, rate = 64, 4, 256 << 10, 10e9
+	g := testgrid.New(b)
+	serve(b, g, "northgate-meta2", rate, false)
+	serve(b, g, "southmere-meta2", rate, false)
+	ctx, cancel := context.WithCancel(b.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer cancel()
+	var sent atomic.Int64
+	for store := range stores {
+		p := startPacer(b, g)
+		for upload := range uploads {
+			senders.Go(func() {
+				flow := Flow{Class: Large, User: uint32(store % 16), Turn: int64(1 + store*uploads + upload)}
+				for p.Wait(ctx, flow, part) == nil && wait.Sleep(ctx, 200*time.Microsecond) {
+					sent.Add(part)
+				}
+			})
+		}
+	}
+	time.Sleep(5 * time.Second) // for the rate to be found
+	sent.Store(0)
+	for b.Loop() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.ReportMetric(float64(sent.Load())/b.Elapsed().Seconds()/1e9, "GB/s")
 }

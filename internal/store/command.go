@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash"
 	"math"
 	"sync"
 
@@ -108,7 +109,7 @@ func (s *server) verifyAll(ctx context.Context, memory *semaphore.Weighted, cmd 
 	return results
 }
 
-func (s *server) digest(ctx context.Context, name disk.Name, digest blobHash) ([]byte, error) {
+func (s *server) digest(ctx context.Context, name disk.Name, digest hash.Hash) ([]byte, error) {
 	r, err := s.disk.Reader(name)
 	if err != nil {
 		return nil, err

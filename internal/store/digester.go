@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash"
 	"slices"
 	"sync"
 
@@ -22,13 +23,13 @@ const (
 // See journal/296-what-holds-a-stream-back.md.
 type digester struct {
 	unhashed chan struct{} // has an item for each of the store's parts that waits
-	hash     blobHash
+	hash     hash.Hash
 	off      bool // the digest will come from elsewhere
 	size     int64
 	pending  []chan struct{} // oldest first; each is closed once its part has been hashed
 }
 
-func newDigester(unhashed chan struct{}, hash blobHash) *digester {
+func newDigester(unhashed chan struct{}, hash hash.Hash) *digester {
 	return &digester{unhashed: unhashed, hash: hash}
 }
 

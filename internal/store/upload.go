@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"crypto/sha256"
+	"hash"
 	"io"
 	"sync/atomic"
 
@@ -122,7 +123,7 @@ type digestWriter struct {
 	gauge  *lag.Gauge
 }
 
-func (s *server) create(blob disk.Blob, hash blobHash) digestWriter {
+func (s *server) create(blob disk.Blob, hash hash.Hash) digestWriter {
 	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed, hash), &s.gauges.streams}
 }
 
@@ -360,7 +361,7 @@ func (w countingWriter) Write(p []byte) (int, error) {
 }
 
 // fetch makes a copy here of the whole of a blob.
-func (s *server) fetch(ctx context.Context, from storeclient.Range, hash blobHash) (*wire.Receipt, error) {
+func (s *server) fetch(ctx context.Context, from storeclient.Range, hash hash.Hash) (*wire.Receipt, error) {
 	from.Length = int64(from.Blob.GetSize())
 	if err := s.disk.Accepting(from.Length); err != nil {
 		return nil, err

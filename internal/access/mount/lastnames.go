@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,6 +34,7 @@ type walk struct {
 	next  int // the path whose last directory is to come
 
 	crowded bool // when it last came to the end of its paths
+	lastTry bool // the kernel has had its one ESTALE
 }
 
 // A pathEnd is a path's last two names.
@@ -94,7 +97,7 @@ func (t *lastNames) isCrowded(by thread, lock uint64) bool {
 	return now.Sub(l.otherAt) < crowdedFor
 }
 
-// walkOf returns nil unless the caller is on its way to such a name, by paths that each have a directory.
+// walkOf returns nil unless the caller is on its way to such a name, by paths that each have a directory and do not turn back.
 func (t *lastNames) walkOf(c *call) *walk {
 	in := c.systemCall()
 	locked := in.LockedPaths()
@@ -109,6 +112,9 @@ func (t *lastNames) walkOf(c *call) *walk {
 	}
 	delete(t.byThread, c.from.Pid)
 	if !known {
+		return nil
+	}
+	if slices.ContainsFunc(texts, turnsBack) {
 		return nil
 	}
 	w := &walk{call: in, paths: texts}
@@ -129,6 +135,24 @@ func (t *lastNames) walkOf(c *call) *walk {
 	}
 	t.byThread[c.from.Pid] = w
 	return w
+}
+
+// turnsBack reports whether a path leaves a directory that it has entered. It may then pass its last directory before its end.
+func turnsBack(path string) bool {
+	return strings.Contains(strings.TrimLeft(path, "./"), "/../")
+}
+
+// noteOutcome follows each request of a walk, since an ESTALE uses up the call's second try.
+func (t *lastNames) noteOutcome(c *call, err error) {
+	if isStale(err) {
+		if w := t.walkOf(c); w != nil {
+			w.lastTry = true
+		}
+	}
+}
+
+func isStale(err error) bool {
+	return err == errno(unix.ESTALE) || err != nil && wire.KindOf(err).Errno() == unix.ESTALE
 }
 
 func cutLast(path string) (above, name string) {
@@ -178,6 +202,10 @@ func (w *walk) step(c *call, name string, found *node, lent bool) {
 			c.fs.lastNames.endWalk(c.from.Pid) // as the call does
 		}
 	}
+	// Several directories on the way may have such a name, so what was learnt at an earlier one may be about the wrong directory.
+	if slices.ContainsFunc(w.ends, func(e pathEnd) bool { return e.dirName == name }) {
+		w.forgetAnswers()
+	}
 	if name != w.ends[w.next].dirName {
 		return
 	}
@@ -191,11 +219,14 @@ func (w *walk) step(c *call, name string, found *node, lent bool) {
 	}
 }
 
-func (w *walk) askEarly(c *call) {
-	t, first, last := &c.fs.lastNames, w.ends[0].dir, w.ends[len(w.ends)-1].dir
+func (w *walk) forgetAnswers() {
 	for i := range w.ends {
 		w.ends[i].early, w.ends[i].told, w.ends[i].found = nil, false, nil
 	}
+}
+
+func (w *walk) askEarly(c *call) {
+	t, first, last := &c.fs.lastNames, w.ends[0].dir, w.ends[len(w.ends)-1].dir
 	if w.crowded = false; first == nil || last == nil || c.fs.names.isLastTryToChange(c) {
 		return
 	}

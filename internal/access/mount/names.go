@@ -13,7 +13,8 @@ import (
 )
 
 // lookup is one step of a path. The server checks the right to search.
-func (l *live) lookup(c *call, name string) (stat, error) {
+func (l *live) lookup(c *call, name string) (_ stat, err error) {
+	defer func() { l.fs.lastNames.noteOutcome(c, err) }()
 	again := l.fs.secondWalks.of(c.from.Pid)
 	if again != nil && !again.isFor(c) {
 		l.fs.secondWalks.end(l.fs, c.from.Pid, again)

@@ -88,8 +88,9 @@ type place struct {
 }
 
 // change carries out the kernel's request to take away a name, and perhaps to give another. It is steps 1 and 4.
-func (s *secondWalks) change(c *call, send func(*call) error, at ...place) error {
+func (s *secondWalks) change(c *call, send func(*call) error, at ...place) (err error) {
 	defer func() {
+		c.fs.lastNames.noteOutcome(c, err)
 		for _, p := range at {
 			p.dir.Removals.Add(1) // only under the kernel's lock; see nodes.Sightings.Earlier
 			c.fs.lastNames.changed(p.dir, p.name)
@@ -112,7 +113,7 @@ func (s *secondWalks) change(c *call, send func(*call) error, at ...place) error
 		}
 	}
 	isOdd := func(e pathEnd) bool { return e.found != nil && !e.found.isPlain() }
-	if w == nil || !w.crowded || c.fs.kernelJudges || !endsThere(w) || w.ends[0].found == nil || slices.ContainsFunc(w.ends, isOdd) ||
+	if w == nil || !w.crowded || w.lastTry || c.fs.kernelJudges || !endsThere(w) || w.ends[0].found == nil || slices.ContainsFunc(w.ends, isOdd) ||
 		w.call != c.systemCall() || c.fs.names.isLastTryToChange(c) {
 		return send(c)
 	}
@@ -192,7 +193,7 @@ func (s *secondWalks) step(c *call, p *postponed, name string, found *node) {
 	for _, e := range p.ends {
 		c.fs.lastNames.changed(e.dir, e.name)
 	}
-	if p.outcome == errno(unix.ESTALE) || p.outcome != nil && wire.KindOf(p.outcome).Errno() == unix.ESTALE { // nothing was changed, and the walk goes on as a second try
+	if isStale(p.outcome) { // nothing was changed, and the walk goes on as a second try
 		s.end(c.fs, c.from.Pid, p)
 	}
 }

@@ -353,6 +353,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [570. Breaking the path of bytes and the slow machines](570-breaking-bytes-and-slow-machines.md). No loss; a gauge that the merge dropped; two judges and a test are mended.
 - [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.
 - [572. Breaking immutable trees and shares](572-breaking-immutable-trees-and-shares.md). Two ways in through the kernel, and what held.
+- [573. Breaking the second walks, the lock queue and the lists of ranges](573-breaking-second-walks-and-lock-queues.md). No loss; four bugs in the walks outside the kernel's locks.
 - [531. Lanes leave gRPC](531-lanes-leave-grpc.md). A frame for each whole message, under the same TLS and limits.
 - [532. A tree hash for long blobs](532-a-tree-hash.md). BLAKE3, and how old pedigrees still judge old blobs.
 - [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.

@@ -19,7 +19,7 @@ const giveWayWithin = time.Second
 // madeWhere returns the changes that are past step 2, and that have a name for which a function is true. The caller holds s.mu.
 func (s *secondWalks) madeWhere(at func(pathEnd) bool) (earlier []*postponed) {
 	for _, p := range s.byThread {
-		if p.begun && slices.ContainsFunc(p.ends, at) {
+		if p.begun && slices.ContainsFunc(p.ends, at) && !p.by.Ended() { // the kernel is never shown a killed thread's
 			earlier = append(earlier, p)
 		}
 	}

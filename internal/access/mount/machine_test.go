@@ -29,7 +29,8 @@ type fakeMachine struct {
 	memory   []byte            // every program's, from address zero
 	mappings []caller.Mapping
 	fdinfo   string
-	hidden   bool // programs' files cannot be seen
+	state    string // a line of every thread's status. With none they seem to have ended
+	hidden   bool   // programs' files cannot be seen
 }
 
 func (m *fakeMachine) with(f func()) {
@@ -102,8 +103,9 @@ func (m *fakeMachine) getAttr(in fuse.InHeader, flags uint32) (fuse.Attr, fuse.S
 
 // Read makes each thread a process of its own. Those from 100 on are the children of the one whose number is a hundredth of theirs.
 func (m *fakeMachine) Read(tid uint32, name string) (text []byte) {
-	if m.with(func() { text = []byte(m.fdinfo) }); name == "status" {
-		return fmt.Appendf(nil, "Name:\tprogram\nTgid:\t%d\nPPid:\t%d\n", tid, tid/100)
+	var state string
+	if m.with(func() { text, state = []byte(m.fdinfo), m.state }); name == "status" {
+		return fmt.Appendf(nil, "Name:\tprogram\n%sTgid:\t%d\nPPid:\t%d\n", state, tid, tid/100)
 	}
 	return text
 }

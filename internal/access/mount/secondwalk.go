@@ -30,6 +30,7 @@ const walkAgainWithin = time.Second
 // A postponed change is between steps 1 and 4.
 type postponed struct {
 	*walk
+	by      caller.Thread
 	changes [2]uint64 // of its names, at step 1
 	since   time.Time
 	send    func(*call) error
@@ -124,7 +125,7 @@ func (s *secondWalks) change(c *call, send func(*call) error, at ...place) (err 
 
 func (s *secondWalks) postpone(c *call, w *walk, send func(*call) error) {
 	fs, by := c.fs, c.from.Pid
-	p := &postponed{walk: w, since: time.Now(), send: send, ended: make(chan struct{})}
+	p := &postponed{walk: w, by: c.thread(), since: time.Now(), send: send, ended: make(chan struct{})}
 	w.next = 0
 	for i, e := range w.ends {
 		p.changes[i] = fs.lastNames.changesOf(e.dir, e.name).Load() + 1 // with this request's own
@@ -140,14 +141,14 @@ func (s *secondWalks) postpone(c *call, w *walk, send func(*call) error) {
 	s.byThread[by] = p
 	s.some.Store(true)
 	go func() { // a thread that is killed sends nothing more
-		for t := c.thread(); ; {
+		for {
 			select {
 			case <-p.ended:
 				return
 			case <-fs.kernel.Ended():
 				return
 			case <-time.After(walkAgainWithin):
-				if t.Ended() {
+				if p.by.Ended() {
 					s.end(fs, by, p)
 				}
 			}

@@ -34,6 +34,7 @@ func startWalker(t *testing.T, paths ...string) walker {
 		}
 	}
 	w := walker{m, m.fs.(*handlers).fs}
+	w.with(func() { w.state = "State:\tS (sleeping)\n" })
 	for _, p := range paths {
 		if strings.HasSuffix(p, "/") {
 			all := &w.mount.lastNames.lockers
@@ -117,5 +118,24 @@ func TestX4722NoChangeIsMadeHalfwayAlongAPath(t *testing.T) {
 	dir := w.follow("out")
 	if w.enter(unix.SYS_GETPID); w.lookUp(dir, "x") == 0 {
 		t.Error("the file was removed before the kernel had followed its path")
+	}
+}
+
+func TestX4723ARemovalDoesNotGiveWayToAKilledProgram(t *testing.T) {
+	t.Parallel()
+	w := startWalker(t, "a/", "a/x")
+	w.enter(unix.SYS_UNLINKAT, "a/x")
+	if status := w.tryUnlink("a", "x"); status != fuse.Status(unix.ESTALE) {
+		t.Fatalf("the first try gave %v", status)
+	}
+	w.mount.secondWalks.of(walkerPID).since = time.Now().Add(time.Hour) // so that the second walk is in time
+	w.follow("a")
+	w.with(func() { w.state = "State:\tZ (zombie)\n" })
+
+	w.enter(unix.SYS_UNLINKAT, "a")
+	cleaner := from(walkerPID+1, fuse.FUSE_ROOT_ID)
+	check(w.fs.Lookup(nil, &cleaner, "a", new(fuse.EntryOut)))
+	if status := w.fs.Rmdir(nil, &cleaner, "a"); !status.Ok() {
+		t.Errorf("removing the empty directory gave %v", status)
 	}
 }

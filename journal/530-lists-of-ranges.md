@@ -38,6 +38,8 @@ An open file held every blob of its last layout, though compaction had put the s
 A shared file of 8 MiB or more now asks for its layout after 10 s, and then at doubling intervals for up to two hours. It takes a newer layout only of the *same generation*, so no program can tell.
 A Go client's file stays at its generation, could not ask again later, and so keeps its hold.
 
+A file of 200 MiB was overwritten once at random, 4 KiB at a time, and left open. Two minutes later the stores of both sites held 1,687 MiB before, and 680 now, with another user's files. The room came back within 40 s.
+
 ## The cache's limit
 
 A mount held 3.5 GiB with a cache of 2. The collector allowed as much garbage as there was live heap, up to 1 GiB, and counted the cache. Cached bytes hold no pointers and cost a collection nothing, so they now earn no room.

@@ -26,7 +26,16 @@ One writer in its own directory beside the primary, for 3 s, one run each on a q
 | by the stores | 26.7; 33.8 | 2.97 | 11.7 | 0.6 MB |
 | inline | 16.1; 28.0 | **1.79** | 13.8 | 2.6 MB |
 
-**So the goal is missed by 0.8 ms.** Two of the 16 are the kernel's thirteen requests and the program. A centre, and a writer who pauses, were not timed.
+**That misses the goal by 0.8 ms.** Two of the 16 are the kernel's thirteen requests and the program. On four cores, with the grid's data in memory and the bytes made beforehand, it was met:
+
+| median trips, twice in turn | by the stores | inline |
+|---|--:|--:|
+| beside the primary | 3.06, 2.55 | **1.47, 1.52** |
+| ... with a pause of 0.6 s before each | 3.09, 2.70 | 1.89, 2.09 |
+| at a centre | 2.86, 2.53 | 2.39, 2.04 |
+| ... with that pause | 3.17, 2.85 | 3.12, 2.97 |
+
+A centre that pauses gains nothing. Its small files [take three trips too](452-what-users-meet.md), so the cause is probably not the bytes.
 
 ## Why it is off
 

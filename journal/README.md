@@ -369,5 +369,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [536. Queued direct reads](536-queued-direct-reads.md). 33 times as fast, and only on read-only mounts.
 - [520. A mount on many cores](520-a-mount-on-many-cores.md). A convoy at its locks held one mount to 4,000 saves a second.
 - [521. The sequencer fetches ahead](521-the-sequencer-fetches-ahead.md). It gains a quarter alone, and under a tenth in a real primary.
-- [522. Middling saves go inline, where an operator asks](522-middling-saves-inline.md). 256 KiB in 1.8 trips beside the primary.
+- [522. Middling saves go inline, where an operator asks](522-middling-saves-inline.md). 256 KiB in 1.5 to 1.8 trips beside the primary.
 - [523. Stores under many small puts](523-stores-under-many-small-puts.md). Sharing frames and forwards gains a tenth.

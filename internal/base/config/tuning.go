@@ -43,7 +43,7 @@ type Tuning struct {
 	// instead of two, so beyond this rate only the smaller saves go inline.
 	InlineRate int64 `key:"inline_rate"`
 	// InlineMiddling lets saves of up to 256 KiB go inline too, while the journal is nearly idle. That spares
-	// each a round trip beside the primary and at a centre, and the link carries their bytes three times.
+	// each a round trip beside the primary, and the link carries their bytes three times.
 	InlineMiddling bool `key:"inline_middling"`
 	// InlineMiddling is off because such a file cannot be cached until it is destaged, and is written to six disks. Turn it on
 	// where programs save such files one after another, and the link is wide. See journal/522-middling-saves-inline.md.

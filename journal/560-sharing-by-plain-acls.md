@@ -33,3 +33,20 @@ A condition on `ctime` was simpler, but a file that is being written would never
 
 ## The twins
 Random modes and edits are compared with GNU's `chmod` and with `setfacl`. That found two rules that their manuals do not give: any mention of the mask, even its removal, stops it from being worked out, and `setfacl -R` does not go below a link that it is given.
+
+## Measured
+One run of `test/measure/centre.sh twinfs rights`: 100,000 empty files, an ordinary user on a centre's mount, through a relay, at 9 ms. The whole grid shared four idle cores with the command, and had its disks in memory.
+
+| | files a second |
+|---|--:|
+| `setfacl -R` on the mount, of 100 files | 62 |
+| `twinfs rm -r` | 11,500 |
+| `twinfs chmod -R`; `chgrp -R`; `setfacl -R -m` | 13,600; 15,000; 13,600 |
+| a first `share`, with its survey | 12,000 |
+| the same again, which changes nothing | 16,800 |
+| `share --remove`; `setfacl -R -b` | 8,000; 8,900 |
+| a second share of the same tree | 5,800 |
+
+**Missed.** The goal of 10,000 is met only for files that have no ACL yet. One that has costs a further request, and two in a new share, since a listing does not carry ACLs.
+
+The mount read its table of mounts for each batch of changes, with no rest, which took two thirds of its processor time. Resting between readings took it from 360 to 90 µs a file, on busy cores.

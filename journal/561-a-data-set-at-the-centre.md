@@ -33,3 +33,28 @@ The relay learns the path at the top of a pin, so that any mount can list it. En
 ## Users with no route
 The relay now forwards for a user whom its centre has mapped, which it asks a metadata server. A token must first be exchanged, so a guest may reach those servers too. The cache stays closed to both: stores admit blocks only for a centre or an administrator.
 A client could have tried every centre's relays unasked, but their addresses are private and may collide. So the user names the centre.
+
+## Measured
+By `test/measure/centre.sh`, with two relays, at 9 ms. The whole grid shared four idle cores, and had its disks in memory, so **no real disk was timed.** Before, each relay had 512 MiB of memory; now it has 256 and a disk.
+
+One run each, of 2,560 MiB in files of about 160 kB, read in random order by 32 processes through a mount that caches 256 MiB. Every byte was checked.
+
+| | before | pinned |
+|---|--:|--:|
+| the pin | | 5.0 s, 2,696 MB from the sites |
+| the first epoch | 15.5 s, 3,036 MB | 9.5 s, none |
+| the second | 13.6 s, 2,672 MB | 7.0 s, none |
+
+The relays' processor time, in seconds for each GB that they served. These are three runs each, taken in turn, but for the last row.
+
+| | before | now |
+|---|--:|--:|
+| a large file, from memory | 0.78 to 0.87 | 0.79 to 0.88 |
+| from the disk | | 0.86 to 0.98 |
+| as it is first fetched | 1.8 to 2.1 | 2.3 to 3.1 |
+| the second epoch above | 2.8 | 1.4 |
+
+**Wrong guess.** Sending blocks without a copy was to bring 1.35 down to 0.9. It gained nothing that shows: with one reader, the code before it already took under 0.9. The 1.35 was from a crowd, which was not measured again.
+Writing to the disk makes a first fetch dearer. Small files miss the goal; their figure includes forwarding the mount's look-ups.
+
+**Not measured:** 1,000 readers of one file, which needs separate machines.

@@ -32,3 +32,5 @@ These were timed only together, and the first trial lacked the third and half of
 | Read `/proc` once for all of a call's requests | 16% of the mount. Nothing says that two requests are of one call |
 | Touch the heap before the first job | First touches were 19% of a new mount's first seconds on a virtual machine. But a mount pays that once in its life |
 | Timers that are 20 µs late, for 200 | p50 was 16.3 ms, for 7% more of the processors. No run beside it was as calm, so nothing was shown |
+
+[Entry 524](524-small-saves-the-table.md) has the runs before and after, and a cost under a light load in shared directories.

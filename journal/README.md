@@ -371,3 +371,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [521. The sequencer fetches ahead](521-the-sequencer-fetches-ahead.md). It gains a quarter alone, and under a tenth in a real primary.
 - [522. Middling saves go inline, where an operator asks](522-middling-saves-inline.md). 256 KiB in 1.5 to 1.8 trips beside the primary.
 - [523. Stores under many small puts](523-stores-under-many-small-puts.md). Sharing frames and forwards gains a tenth.
+- [524. Small saves: the table, and what stands in the way](524-small-saves-the-table.md). The number is still missed.

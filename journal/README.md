@@ -372,3 +372,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [522. Middling saves go inline, where an operator asks](522-middling-saves-inline.md). 256 KiB in 1.5 to 1.8 trips beside the primary.
 - [523. Stores under many small puts](523-stores-under-many-small-puts.md). Sharing frames and forwards gains a tenth.
 - [524. Small saves: the table, and what stands in the way](524-small-saves-the-table.md). The number is still missed.
+- [510. Late work is repeated at other stores](510-repeating-late-work.md). Uploads and reads of up to 8 MiB, within a ration.
+- [511. Caches outlive a failover](511-caches-outlive-a-failover.md). Records list the subjects that they touched.
+- [512. A failover's backlog, and a shared file's bystander](512-backlogs-and-bystanders.md). Two goals, both at their edge.
+- [513. Catching up among noise](513-catching-up-among-noise.md). A gain in the model, and none on one machine.

@@ -7,6 +7,7 @@
 
 **Method.** `test/hpc/measure.py TWINFS CASE` runs as an ordinary user on mounts with a centre's credential, 9 ms from both sites, with disks in memory.
 Unless an entry says otherwise, a figure is from one run, with the grid and the job on four cores of a busy machine. The counts of requests are the firmer evidence.
+Old and new were not run in turn on a quiet machine, and the later runs include other changes of the same day.
 
 | case | before | after | what changed |
 |---|--:|--:|---|

@@ -39,6 +39,7 @@ A postponed change counts as another machine's for [X521](bugs/X521-two-renames-
 The first figure of each pair shared its cores with another benchmark.
 
 Seven mounts of 32 ranks fill one directory at 2,020 files a second, or 1,007 with a rename, on four cores. With 16 ranks each they had made 341 and 100.
+The goals of 10,000 and 4,000 are for 24 machines, and **were not measured**. `MACHINES=24 test/hpc/measure.py TWINFS crowd` needs more cores than these.
 
 **How it is checked.** Three tests race crowds against another mount, an `rmdir` and moving parents, until a hundred changes have been made in second walks.
 The simulated kernel now shows most threads' paths, and crowds there claim files by renaming. `second-walk-finds-no-file` plants a flaw, which four seeds of four found.

@@ -21,3 +21,4 @@ A rank can probably take the kernel's lock again before a woken one has run, and
 **Two strides.** A pattern is now runs of equal blocks, which may repeat at a second stride. Only a first plane is overshot. Eight ranks' blocks of 134 MB made 1,473 requests before, and 340 after.
 
 With [lists of ranges](530-lists-of-ranges.md) too, writing those blocks went from 12.3 s to 6.1, and reading from 8.1 s to 3.4. The eight ranks spin while they wait, and took most of the four cores.
+So the goals of 3 s and 2 s are missed here, and have yet to be tried with a core for each rank.

@@ -43,3 +43,4 @@ A file of 200 MiB was overwritten once at random, 4 KiB at a time, and left open
 ## The cache's limit
 
 A mount held 3.5 GiB with a cache of 2. The collector allowed as much garbage as there was live heap, up to 1 GiB, and counted the cache. Cached bytes hold no pointers and cost a collection nothing, so they now earn no room.
+With a cache of 1 GiB, after 2 GiB read twice and 3,000 small files, a mount held 2.1 GiB before, and 1.2 now.

@@ -1,11 +1,11 @@
 # 531. Lanes leave gRPC
 
-*2027-01-10.* A profile of one written stream put about 3 of its 10.7 processor-seconds a GB in gRPC, its copies and its wakings.
+*2027-01-10.* A profile of one written stream put about 3 of its 10.7 processor-seconds a GB in gRPC, copies and wakings. Much of that has stayed: [journal 537](537-where-the-bytes-stand.md) has the gain, which is about a tenth.
 HTTP/2 cuts a part of 256 KiB into 16 frames. Each is copied into the write buffer, read into a buffer of its own, announced to the handler on a channel, and copied again.
 
 | design | |
 |---|---|
-| Larger frames | They need a fork of gRPC, and [the study](475-bytes-at-the-networks-speed.md) found little in them alone |
+| Larger frames | They need a fork of gRPC, and an earlier trial gained 3% by them |
 | A bare connection, lent to one transfer at a time | The fewest wakings. But a read of 1 MiB would hold it for a round trip, so a client would need dozens. Queueing reads on it would let one user's wait for the link stop another's |
 | **The same calls, with a frame for each whole message** | Built. `transport.Lane` gives generated clients and handlers the interfaces that they had, so the store's rules did not change |
 

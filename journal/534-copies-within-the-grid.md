@@ -16,4 +16,4 @@ So the bytes still cross the link once. It is only a quicker way: a hole, unsave
 | `cp`, seconds, two runs | 2.6; 2.6 | 1.2; 1.3 |
 | the mount's processor-seconds; MiB that it fetched | 2.2; 512 | 0.1; 0 |
 
-Each request waits for its copy, of up to 256 MiB, so that a failure can still be made good by the kernel. The simulation copies its streamed files through the Go client, but its kernel has no `copy_file_range`.
+Each request waits for its copy, of up to 256 MiB, so that a failure can still be made good by the kernel. The simulation copies its streamed files through the Go client, and found the planted `copy-stands-still` in 3 seeds of 8. But its kernel has no `copy_file_range`.

@@ -376,3 +376,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [511. Caches outlive a failover](511-caches-outlive-a-failover.md). Records list the subjects that they touched.
 - [512. A failover's backlog, and a shared file's bystander](512-backlogs-and-bystanders.md). Two goals, both at their edge.
 - [513. Catching up among noise](513-catching-up-among-noise.md). A gain in the model, and none on one machine.
+- [537. Where the bytes stand](537-where-the-bytes-stand.md). The rows before and after, a profile, and why the goals for processor time are out of reach.

@@ -324,6 +324,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [451. The tool for the main job](451-the-tool-for-the-main-job.md).
 - [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.
 - [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
+- [505. Where the time goes in mid-round](505-where-the-time-goes-in-mid-round.md). The run on 41 machines again, with its driver; a starved primary among real theft.
 - [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.
 - [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.
 - [475. Bytes at the network's speed](475-bytes-at-the-networks-speed.md).

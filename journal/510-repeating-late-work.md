@@ -40,6 +40,18 @@ This change alone, on four cores of a busy machine, with 80 files of 256 KiB a s
 | one path, 60 ms and 20 Mbit/s | 90; 74 | 236 | 98 |
 | all spin: 8 ms a sync or read | 77; 60 | 72 | 73 |
 
+On eight cores of a quiet machine, with six mounts and twice those rates, in three runs of each build, in turn. The later build also has other work on large files.
+
+| slow | healthy p99 after, ms | p99 before | p99 after | ... of its worst second |
+|---|---|---|---|---|
+| a third of the disks, 2.5 MiB/s | 57, 56, 56 | 181, 151, 170 | **99, 82, 81** | 111, 102, 96 |
+| one disk, files of 2 MiB | 94, 99, 88 | 846, 2,196, 4,748 | **162, 152, 151** | 162, 151, 161 |
+| one path | 57, 57, 56 | 1,217, 1,477, 1,200 | **99, 73, 99** | 100, 101, 101 |
+| all spin | 58, 64, 56 | 70, 70, 71 | 71, 71, 71 | 72, 73, 74 |
+
+All are within twice the healthy p99, and every job took its 4.0 s. That p99 is mostly the first second's; beside the 30 ms of later seconds, one with a repeat in it has 73.
+Reading the files of 2 MiB back took 1.6 to 3.3 s before, and 0.3 after.
+
 ## What stands in the way
 
 - A save that is repeated takes the limit and then a whole upload, so about 2.5 times the usual. Only p99 over a second or more can be within twice the healthy one.

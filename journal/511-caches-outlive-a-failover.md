@@ -40,16 +40,21 @@ The crowd now checks the length of each listing, and reads every saved file back
 | before; three runs | 4 each; 16 | 6.1, 9.2; 6.4, 8.4; 8.8, 7.4 | 21.1 | 5 |
 | the first form; two runs | likewise | 8.4, 6.3; 3.9, 5.7 | 13.2 | 45 |
 | as it is, 5,000 clients | 8 and 4 for a site's two; 20 | 2.0, 2.2 | 2.2 | 0 |
-| as it is | likewise | **2.5, 2.7** | 2.7 | 0 |
+| as it is | likewise | 2.5, 2.7 | 2.7 | 0 |
+| before; three runs, in turn with the next three | likewise | 4.6; 4.9; 4.3 | 16.0 | 0 |
+| as it is; two runs | likewise | 3.0; 3.0 | 3.2 | 0 |
+| as it is; ten kills running | likewise | **2.9, 2.9, 3.3, 3.4, 2.8, 3.2, 2.7, 2.9, 3.2, 3.4** | 3.6 | 0 |
 
-The later rows also had a longer time to settle, and the crowd's garbage was collected less often, so the table does not show what the second form gains by itself.
+**The goal of under 3 s ten times running is missed:** five of the ten were. No call failed, no kill caused a second election, and 159,051 files were read back.
+From the third row on the crowd had longer to settle, and its garbage was collected less often. So the table does not show what the second form gains by itself.
+While the crowd was still arriving, one run of each build changed its primary with no kill, and in another, as it is, a save took 15 s. Neither is explained.
 A third run of the first form outlasted its limit of 150 s, and left no output. Whether the script or a client hung is not known.
 Another, as it is, had 91 s of its processors' time stolen, and its caches had not filled before the first kill. Saves then took 7.2 and 9.2 s, and none failed.
 
-**Where the time goes,** with 10,000: 1.75 s until the election, which is the lease; 0.13 and 0.21 s until it serves; and 0.7 s for the crowd to be answered.
+**Where the time goes,** with 10,000: about 1.8 s until the election, which is the lease; 0.1 to 0.6 s until it serves; and 0.5 to 1.1 s for the crowd to be answered.
 With 2,000 clients and a primary on one core, 31 listings were fetched again. The crowd's own process was then the limit. A quarter of its time went on dialling the dead server, five times a second for each client.
 
-**Entry 311's 1.1 s** between election and serving did not appear. It was 0.08 to 0.38 s in eleven failovers, and 0.46 and 0.65 in the run with stolen time. So starved machines are its likely cause, which is not shown.
+**Entry 311's 1.1 s** between election and serving did not appear. It was about 0.1 s with up to 5,000 clients, and 0.1 to 0.65 with 10,000. So it grows with the crowd, and is about what the goal is missed by. Its cause was not found.
 
 ## Left
 

@@ -20,7 +20,7 @@ In the throttle's model, with changes of 70 ms that vary by 35%, and harm only b
 
 | | before | after | goal |
 |---|---|---|---|
-| files a second, idle | | 41,440, 39,880, 41,850 | |
+| files a second, idle | not run | 41,440, 39,880, 41,850 | |
 | ... under the live load | 13,150, 17,620, 15,980 | 17,330, 17,240, 17,170 | half of the idle |
 | live p99 beforehand, ms | 223, 33, 33 | 31, 33, 32 | |
 | ... in the catch-up | 131, 56, 54 | 55, 58, 56 | 1.5 times that |

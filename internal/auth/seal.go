@@ -156,7 +156,7 @@ func (s *Seal) CheckGrant(g *wire.Grant) bool {
 func receiptNumbers(r *wire.Receipt) [7]uint64 {
 	return [...]uint64{
 		r.GetIno(), r.GetBlob().GetSession(), r.GetBlob().GetNumber(),
-		r.GetSize(), uint64(r.GetChecksum()), uint64(r.GetCopy().GetStore()), r.GetCopy().GetSerial(),
+		r.GetSize(), uint64(r.GetChecksum()), uint64(r.GetRepeat())<<32 | uint64(r.GetCopy().GetStore()), r.GetCopy().GetSerial(),
 	}
 }
 

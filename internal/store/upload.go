@@ -222,6 +222,7 @@ func (s *server) tellPrimary(h *wire.UploadHeader, r *wire.Receipt) {
 	if h.GetRepeat() != 0 {
 		r = r.CloneVT()
 		r.Repeat = h.GetRepeat()
+		s.seal.SealReceipt(r)
 	}
 	s.TellPrimary(r)
 }

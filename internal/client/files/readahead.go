@@ -32,7 +32,7 @@ func (h *reader) readAhead(off, end int64, read []piece) (block int64) {
 			procs.Expect()
 		}
 		first := plan.From
-		if ahead == 0 { // the read's own bytes must not queue behind the rest
+		if ahead == 0 && size > blockcache.Large { // the read's own bytes must not queue behind the rest
 			first = off
 		}
 		h.readStreak.Reached(plan.From, max(plan.From, h.fetchInOrder(first, plan.From+length-first)))

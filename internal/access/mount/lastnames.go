@@ -35,6 +35,9 @@ type walk struct {
 
 	crowded bool // when it last came to the end of its paths
 	lastTry bool // the kernel has had its one ESTALE
+
+	metLink bool
+	viaLink bool // it came to a last directory after a symbolic link, and so may have been there before
 }
 
 // A pathEnd is a path's last two names.
@@ -205,7 +208,9 @@ func (w *walk) step(c *call, name string, found *node, lent bool) {
 	// Several directories on the way may have such a name, so what was learnt at an earlier one may be about the wrong directory.
 	if slices.ContainsFunc(w.ends, func(e pathEnd) bool { return e.dirName == name }) {
 		w.forgetAnswers()
+		w.viaLink = w.viaLink || w.metLink
 	}
+	w.metLink = w.metLink || found != nil && found.Attr.Load().Mode&unix.S_IFMT == unix.S_IFLNK
 	if name != w.ends[w.next].dirName {
 		return
 	}

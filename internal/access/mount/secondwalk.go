@@ -114,7 +114,7 @@ func (s *secondWalks) change(c *call, send func(*call) error, at ...place) (err 
 		}
 	}
 	isOdd := func(e pathEnd) bool { return e.found != nil && !e.found.isPlain() }
-	if w == nil || !w.crowded || w.lastTry || c.fs.kernelJudges || !endsThere(w) || w.ends[0].found == nil || slices.ContainsFunc(w.ends, isOdd) ||
+	if w == nil || !w.crowded || w.lastTry || w.viaLink || c.fs.kernelJudges || !endsThere(w) || w.ends[0].found == nil || slices.ContainsFunc(w.ends, isOdd) ||
 		w.call != c.systemCall() || c.fs.names.isLastTryToChange(c) {
 		return send(c)
 	}

@@ -121,6 +121,16 @@ func TestX4722NoChangeIsMadeHalfwayAlongAPath(t *testing.T) {
 	}
 }
 
+func TestX4722NorAlongOneThatComesBackThroughALink(t *testing.T) {
+	t.Parallel()
+	w := startWalker(t, "out/", "out/up", "out/x")
+	w.enter(unix.SYS_UNLINKAT, "out/up/out/x")
+	w.follow("out/up") // whose target is taken to be ".."
+	if status := w.tryUnlink("out", "x"); !status.Ok() {
+		t.Errorf("the first try gave %v", status)
+	}
+}
+
 func TestX4723ARemovalDoesNotGiveWayToAKilledProgram(t *testing.T) {
 	t.Parallel()
 	w := startWalker(t, "a/", "a/x")

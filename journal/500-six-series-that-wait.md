@@ -2,6 +2,8 @@
 
 *2027-01-10.*
 
+They have since [been merged](506-joining-the-lines-of-work.md), and their patches deleted.
+
 ## Why they are not in 0.4.0
 Three releases' worth of fixes had failed to land, so 0.4.0 took nothing bold. Meanwhile the next round's first steps were built on six separate branches. None has had a whole run of CI, or anyone else's attempt to break it.
 Each file in [patches](patches) named below is a series of commits, with its own entries of this journal. Each was checked to give its branch's tree again, by:

@@ -323,10 +323,14 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [450. Where the time goes in 0.4.0](450-where-the-time-goes-in-0.4.0.md). The main job on 41 machines.
 - [451. The tool for the main job](451-the-tool-for-the-main-job.md).
 - [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.
-- [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
-- [505. Where the time goes in mid-round](505-where-the-time-goes-in-mid-round.md). The run on 41 machines again, with its driver; a starved primary among real theft.
-- [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.
-- [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.
+- [455. Nobody waits for one slow machine](455-slow-machines.md). What was measured, what is met, and what is next.
+- [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
+- [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
+- [458. Starved servers](458-starved-servers.md).
+- [465. Small saves: where the primary's time goes](465-small-saves-where-the-time-goes.md). The rate rose by two fifths, and the sequencer is still the limit.
+- [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
+- [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
+- [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.
 - [475. Bytes at the network's speed](475-bytes-at-the-networks-speed.md).
 - [476. One route for a far save that is not inline](476-one-route.md).
 - [477. Fast untuned](477-fast-untuned.md).
@@ -335,46 +339,43 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [480. Cached blocks with holes](480-blocks-with-holes.md).
 - [485. One owner for the kernel's cache](485-one-owner-for-the-kernels-cache.md).
 - [486. Snapshots in the mount's cache](486-snapshots-in-the-mounts-cache.md).
-- [488. A directory by the page](488-a-directory-by-the-page.md).
 - [487. Callbacks by name](487-callbacks-by-name.md).
-- [490. The kernel keeps snapshots](490-the-kernel-keeps-snapshots.md).
+- [488. A directory by the page](488-a-directory-by-the-page.md).
 - [489. Guesses that are evicted unread](489-guesses-that-are-evicted-unread.md).
-- [465. Small saves: where the primary's time goes](465-small-saves-where-the-time-goes.md). The rate rose by two fifths, and the sequencer is still the limit.
-- [466. Moulds](466-moulds.md). The rules reuse what they found for a directory's last file. That takes a third off them, and little off the sequencer.
-- [467. Rosters, and what Pebble is spared](467-rosters.md). A filter of names for each busy directory.
-- [468. Four keys for a file](468-four-keys.md). A small file's head and digest lodge in its inode's value, which takes a quarter off each follower.
-- [455. Nobody waits for one slow machine](455-slow-machines.md). What was measured, what is met, and what is next.
-- [456. Work goes where it will be done soonest](456-where-it-will-be-done-soonest.md). Stores decline, senders remember, and the primary marks.
-- [457. Range leases are searched as they are stored](457-searching-range-leases.md). The sequencer is freed, and the bystander gains nothing.
-- [458. Starved servers](458-starved-servers.md).
-- [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
-- [550. Immutable trees](550-immutable-trees.md). A snapshot of one tree, which only mounts enter, and a check that blocks nothing.
-- [551. The day of last reading](551-the-day-of-last-reading.md).
-- [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).
-- [570. Breaking the path of bytes and the slow machines](570-breaking-bytes-and-slow-machines.md). No loss; a gauge that the merge dropped; two judges and a test are mended.
-- [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.
-- [572. Breaking immutable trees and shares](572-breaking-immutable-trees-and-shares.md). Two ways in through the kernel, and what held.
-- [573. Breaking the second walks, the lock queue and the lists of ranges](573-breaking-second-walks-and-lock-queues.md). No loss; four bugs in the walks outside the kernel's locks.
-- [531. Lanes leave gRPC](531-lanes-leave-grpc.md). A frame for each whole message, under the same TLS and limits.
-- [532. A tree hash for long blobs](532-a-tree-hash.md). BLAKE3, and how old pedigrees still judge old blobs.
-- [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.
-- [561. A data set at the centre](561-a-data-set-at-the-centre.md).
-- [562. Commands in a container](562-commands-in-a-container.md).
-- [534. Copies within the grid](534-copies-within-the-grid.md). An upload whose parts are references.
-- [535. Both sites serve a crowd](535-both-sites-serve-a-crowd.md). Spare reads, which the link may decline.
-- [540. Ordinary tools wait only for their commits](540-tools-wait-only-for-their-commits.md). Attributes, watches, logs, a reader elsewhere, and four real tools.
-- [541. No round trip under the kernel's locks](541-outside-the-kernels-locks.md). Early look-ups, and a change that is made during the kernel's second walk.
-- [542. Locks are queued at the primary](542-locks-are-queued.md).
-- [543. Spare shared locks](543-spare-shared-locks.md). An unlock is put off for 50 ms.
-- [544. The ranges of a mount's several writers](544-ranges-of-several-writers.md).
-- [536. Queued direct reads](536-queued-direct-reads.md). 33 times as fast, and only on read-only mounts.
+- [490. The kernel keeps snapshots](490-the-kernel-keeps-snapshots.md).
+- [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.
+- [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.
+- [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
+- [505. Where the time goes in mid-round](505-where-the-time-goes-in-mid-round.md). The run on 41 machines again, with its driver; a starved primary among real theft.
+- [506. Joining the lines of work](506-joining-the-lines-of-work.md). What that broke, and what has yet to be attacked.
+- [510. Late work is repeated at other stores](510-repeating-late-work.md). Uploads and reads of up to 8 MiB, within a ration.
+- [511. Caches outlive a failover](511-caches-outlive-a-failover.md). Records list the subjects that they touched.
+- [512. A failover's backlog, and a shared file's bystander](512-backlogs-and-bystanders.md). Two goals, both at their edge.
+- [513. Catching up among noise](513-catching-up-among-noise.md). A gain in the model, and none on one machine.
 - [520. A mount on many cores](520-a-mount-on-many-cores.md). A convoy at its locks held one mount to 4,000 saves a second.
 - [521. The sequencer fetches ahead](521-the-sequencer-fetches-ahead.md). It gains a quarter alone, and under a tenth in a real primary.
 - [522. Middling saves go inline, where an operator asks](522-middling-saves-inline.md). 256 KiB in 1.5 to 1.8 trips beside the primary.
 - [523. Stores under many small puts](523-stores-under-many-small-puts.md). Sharing frames and forwards gains a tenth.
 - [524. Small saves: the table, and what stands in the way](524-small-saves-the-table.md). The number is still missed.
-- [510. Late work is repeated at other stores](510-repeating-late-work.md). Uploads and reads of up to 8 MiB, within a ration.
-- [511. Caches outlive a failover](511-caches-outlive-a-failover.md). Records list the subjects that they touched.
-- [512. A failover's backlog, and a shared file's bystander](512-backlogs-and-bystanders.md). Two goals, both at their edge.
-- [513. Catching up among noise](513-catching-up-among-noise.md). A gain in the model, and none on one machine.
+- [530. Lists of ranges](530-lists-of-ranges.md). Partial blocks, ranks that read their own records, compaction, and what an open file holds.
+- [531. Lanes leave gRPC](531-lanes-leave-grpc.md). A frame for each whole message, under the same TLS and limits.
+- [532. A tree hash for long blobs](532-a-tree-hash.md). BLAKE3, and how old pedigrees still judge old blobs.
+- [533. Spooling behind the writer](533-spooling-behind-the-writer.md). A spool that fails still fails a write, and loses nothing.
+- [534. Copies within the grid](534-copies-within-the-grid.md). An upload whose parts are references.
+- [535. Both sites serve a crowd](535-both-sites-serve-a-crowd.md). Spare reads, which the link may decline.
+- [536. Queued direct reads](536-queued-direct-reads.md). 33 times as fast, and only on read-only mounts.
 - [537. Where the bytes stand](537-where-the-bytes-stand.md). The rows before and after, a profile, and why the goals for processor time are out of reach.
+- [540. Ordinary tools wait only for their commits](540-tools-wait-only-for-their-commits.md). Attributes, watches, logs, a reader elsewhere, and four real tools.
+- [541. No round trip under the kernel's locks](541-outside-the-kernels-locks.md). Early look-ups, and a change that is made during the kernel's second walk.
+- [542. Locks are queued at the primary](542-locks-are-queued.md).
+- [543. Spare shared locks](543-spare-shared-locks.md). An unlock is put off for 50 ms.
+- [544. The ranges of a mount's several writers](544-ranges-of-several-writers.md).
+- [550. Immutable trees](550-immutable-trees.md). A snapshot of one tree, which only mounts enter, and a check that blocks nothing.
+- [551. The day of last reading](551-the-day-of-last-reading.md).
+- [560. Sharing by plain ACLs](560-sharing-by-plain-acls.md).
+- [561. A data set at the centre](561-a-data-set-at-the-centre.md).
+- [562. Commands in a container](562-commands-in-a-container.md).
+- [570. Breaking the path of bytes and the slow machines](570-breaking-bytes-and-slow-machines.md). No loss; a gauge that the merge dropped; two judges and a test are mended.
+- [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.
+- [572. Breaking immutable trees and shares](572-breaking-immutable-trees-and-shares.md). Two ways in through the kernel, and what held.
+- [573. Breaking the second walks, the lock queue and the lists of ranges](573-breaking-second-walks-and-lock-queues.md). No loss; four bugs in the walks outside the kernel's locks.

@@ -9,7 +9,7 @@
 |---|---|
 | submit 0.4.0 alone again | The likeliest to pass, but all the bold work would then meet CI twice at most |
 | merge the six series, and keep newer work on a branch | This was the fallback. Its `long` jobs were all run, on eight cores, in 80 minutes |
-| **merge everything, and give that the whole run** | Chosen, once that run had shown only two faults, both of which repeat |
+| **merge everything, and give that the whole run** | Chosen, once that run had shown only three faults, each with a plain cause |
 
 0.4.0 is the commit that mends X4530.
 
@@ -21,6 +21,7 @@
 | mending a fault asked 0.4.0's lab to undo slowness | the test of a grid in mid-upgrade |
 | a new field of receipts was not sealed | the test that seals cover every field |
 | reading ahead fetched a small file twice | `TestMounts`, in the whole run |
+| nothing, but `promote` raced with servers that had just started ([X4532](bugs/X4532-a-promotion-misses-a-running-witness.md)) | a test of upgrades, in the whole run |
 | three tests were out of date, and one ranged over a map | their own failures |
 
 Tests that enumerate, such as every field, every method or every cost, paid best. `.ci/check` was run for no step, since each line of work had four cores; each ran seeds, lint and its own tests instead.

@@ -16,6 +16,8 @@ import (
 const (
 	takeoverPatience = 30 * time.Second
 	takeoverPoll     = 50 * time.Millisecond
+	// witnessPatience is how long servers that have just started may take to hear from the witness.
+	witnessPatience = 3 * time.Second
 )
 
 // A Router also finds the primary.
@@ -96,6 +98,9 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		return nil, err
 	}
 	s := ask(ctx, grid, asker)
+	for end := time.Now().Add(witnessPatience); s.report().lacksWitness() && time.Now().Before(end) && wait.Sleep(ctx, takeoverPoll); {
+		s = ask(ctx, grid, asker)
+	}
 	r := s.report()
 	p := &Promotion{Site: site, Lose: grid.Sites[1-index], grid: grid, epoch: r.Epoch, events: r.Events}
 	switch {
@@ -105,7 +110,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		return nil, fmt.Errorf("%s %w; see `twinfs status`", site, ErrHoldsLease)
 	case r.LeaseSite != "":
 		return nil, fmt.Errorf("%s is serving, so nothing need be lost; use `twinfs switchover %s`", r.LeaseSite, site)
-	case len(r.names("witness", "", Down)) > 0:
+	case r.lacksWitness():
 		return nil, fmt.Errorf("cannot promote %s without the witness; start it, which may be all that is needed", site)
 	}
 	for _, answer := range s.answers {
@@ -123,6 +128,8 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 	}
 	return p, nil
 }
+
+func (r *Report) lacksWitness() bool { return len(r.names("witness", "", Down)) > 0 }
 
 // Loss says in plain words what the promotion gives up.
 func (p *Promotion) Loss() string {

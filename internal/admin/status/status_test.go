@@ -272,6 +272,32 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 	})
 }
 
+// justStarted is a scenario whose servers hear the witness only from some time on.
+type justStarted struct {
+	scenario
+	hearsFrom time.Time
+}
+
+func (j justStarted) Ask(ctx context.Context, server string, request *wire.Request) (*wire.Reply, error) {
+	if time.Now().Before(j.hearsFrom) {
+		j.down = list{"witness"}
+	}
+	return j.scenario.Ask(ctx, server, request)
+}
+
+func TestX4532APromotionGivesNewServersTimeToHearTheWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := justStarted{scenario{journals: map[string]uint64{north1: 100}}, time.Now().Add(time.Second)}
+		if _, err := PlanPromotion(t.Context(), j.grid(), j, "northgate", "southmere"); err != nil {
+			t.Error(err)
+		}
+		j.hearsFrom = time.Now().Add(time.Hour)
+		if _, err := PlanPromotion(t.Context(), j.grid(), j, "northgate", "southmere"); !strings.Contains(fmt.Sprint(err), "without the witness") {
+			t.Errorf("with the witness down it gave %v", err)
+		}
+	})
+}
+
 func TestX1062AnOrdinaryElectionIsNotTakenForTheForcedOne(t *testing.T) {
 	s := &scenario{journals: map[string]uint64{north1: 100}}
 	p, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere")

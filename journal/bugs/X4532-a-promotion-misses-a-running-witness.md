@@ -1,0 +1,7 @@
+# X4532. A promotion said that a running witness was down
+
+- **Found by:** a whole run of CI, in `TestARetirementOutlastsAFailoverAPromotionAndARestore`.
+- **Showed:** `twinfs promote`, some 50 ms after the site's servers and the witness had started, was refused with the advice to start the witness.
+- **Cause:** the command knows of the witness only through the servers, which had yet to hear from it. It asked once.
+- **Fix:** it asks again for up to 3 s. The test that failed is unchanged.
+- **Test:** `TestX4532...`.

@@ -53,3 +53,7 @@ Changed tests that nobody else has checked: `killedMount` holds `ForkLock`; the 
 - Records written by many mounts to one file had a p99 of 180 ms, after 25, on fewer cores.
 - After one stall of 378 ms, admission stayed narrow for the 16 s that were left of a run.
 - [At full size](505-where-the-time-goes-in-mid-round.md), reads beside a slow store have a p99 of 3.2 s, and a starved primary stayed for 30 s.
+
+## Two notes on open bugs
+With protocol 6's rules deleted, X3766's test can no longer make an uncounted change, and passes. The bug remains for changes that 0.4.0 made before its upgrade was finished, so its test needs such a disk.
+The tests of X3611, X3555 and Z8 also passed in the whole run. Nothing was done to fix those, so they stay listed.

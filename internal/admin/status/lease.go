@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -98,7 +99,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		return nil, err
 	}
 	s := ask(ctx, grid, asker)
-	for end := time.Now().Add(witnessPatience); s.report().lacksWitness() && time.Now().Before(end) && wait.Sleep(ctx, takeoverPoll); {
+	for end := time.Now().Add(witnessPatience); !s.hearsWitness(site) && time.Now().Before(end) && wait.Sleep(ctx, takeoverPoll); {
 		s = ask(ctx, grid, asker)
 	}
 	r := s.report()
@@ -110,7 +111,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		return nil, fmt.Errorf("%s %w; see `twinfs status`", site, ErrHoldsLease)
 	case r.LeaseSite != "":
 		return nil, fmt.Errorf("%s is serving, so nothing need be lost; use `twinfs switchover %s`", r.LeaseSite, site)
-	case r.lacksWitness():
+	case len(r.names("witness", "", Down)) > 0:
 		return nil, fmt.Errorf("cannot promote %s without the witness; start it, which may be all that is needed", site)
 	}
 	for _, answer := range s.answers {
@@ -129,7 +130,17 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 	return p, nil
 }
 
-func (r *Report) lacksWitness() bool { return len(r.names("witness", "", Down)) > 0 }
+// hearsWitness reports whether each of a site's servers that has answered does. The one that
+// takes the order goes by what it has heard, as of whether the witness's disk is empty.
+func (s *survey) hearsWitness(site string) bool {
+	witness := s.grid.Voters()[membership.Witness].Name
+	for _, answer := range s.answers {
+		if server, _ := s.grid.Node(answer.Server); server.Site == site && !voterIn(answer, witness).GetHeard() {
+			return false
+		}
+	}
+	return true
+}
 
 // Loss says in plain words what the promotion gives up.
 func (p *Promotion) Loss() string {

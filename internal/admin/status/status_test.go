@@ -276,10 +276,11 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 type justStarted struct {
 	scenario
 	hearsFrom time.Time
+	late      string // a prefix of their names
 }
 
 func (j justStarted) Ask(ctx context.Context, server string, request *wire.Request) (*wire.Reply, error) {
-	if time.Now().Before(j.hearsFrom) {
+	if time.Now().Before(j.hearsFrom) && strings.HasPrefix(server, j.late) {
 		j.down = list{"witness"}
 	}
 	return j.scenario.Ask(ctx, server, request)
@@ -287,11 +288,15 @@ func (j justStarted) Ask(ctx context.Context, server string, request *wire.Reque
 
 func TestX4532APromotionGivesNewServersTimeToHearTheWitness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		j := justStarted{scenario{journals: map[string]uint64{north1: 100}}, time.Now().Add(time.Second)}
+		j := justStarted{scenario{journals: map[string]uint64{north1: 100}}, time.Now().Add(time.Second), ""}
 		if _, err := PlanPromotion(t.Context(), j.grid(), j, "northgate", "southmere"); err != nil {
 			t.Error(err)
 		}
-		j.hearsFrom = time.Now().Add(time.Hour)
+		j.hearsFrom, j.late = time.Now().Add(time.Second), north1
+		if _, err := PlanPromotion(t.Context(), j.grid(), j, "northgate", "southmere"); err != nil || time.Now().Before(j.hearsFrom) {
+			t.Errorf("it did not wait for the server that takes the order: %v", err)
+		}
+		j.hearsFrom, j.late = time.Now().Add(time.Hour), ""
 		if _, err := PlanPromotion(t.Context(), j.grid(), j, "northgate", "southmere"); !strings.Contains(fmt.Sprint(err), "without the witness") {
 			t.Errorf("with the witness down it gave %v", err)
 		}

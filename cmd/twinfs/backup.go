@@ -49,7 +49,7 @@ the credentials with it.`,
 		}
 		source, known := grid.Node(*from)
 		if *from == "" {
-			source, err = backup.Source(grid, status.Collect(ctx, grid, router), dialer.Site)
+			source, err = backup.Source(grid, status.Inspect(ctx, grid, router), dialer.Site)
 		} else if !known || source.Role != config.RoleMeta {
 			err = fmt.Errorf("%s is not a metadata server; `twinfs status` lists them", *from)
 		}

@@ -58,7 +58,7 @@ otherwise kept for 30 days.`,
 		if !ok {
 			return fmt.Errorf("the grid has no site %q; choose %s or %s", args[0], r.grid.Sites[0], r.grid.Sites[1])
 		}
-		if err := checkRelease(status.Collect(r.ctx, r.grid, r.router), force); err != nil {
+		if err := checkRelease(status.Inspect(r.ctx, r.grid, r.router), force); err != nil {
 			return err
 		}
 		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})

@@ -133,7 +133,7 @@ func checkSealStage(ctx context.Context, dialer *transport.Dialer, stage auth.Se
 
 // takeSealStep saves the authority first. If it is interrupted after that, renewing the rest finishes the step.
 func takeSealStep(r *registry, authority *auth.Authority) error {
-	if status.Collect(r.ctx, r.grid, r.router).Mode == status.ReadOnly {
+	if status.Inspect(r.ctx, r.grid, r.router).Mode == status.ReadOnly {
 		return errors.New("the grid takes no changes just now; see `twinfs status`")
 	}
 	authority.TakeSealStep()

@@ -50,7 +50,7 @@ whatever it finds; scripts should test the mode that --json gives.`,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	direct := a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
-		report := status.Collect(ctx, grid, router)
+		report := status.Inspect(ctx, grid, router)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,19 +44,27 @@ func (g *Grid) Dialer(site string) *transport.Dialer {
 // Status asks the servers how the grid is. No cut hides any of them.
 func (g *Grid) Status() *status.Report {
 	g.t.Helper()
-	return g.WaitFor("a status", func(*status.Report) bool { return true })
+	grid, router := g.observer()
+	defer router.Close()
+	return status.Inspect(context.Background(), grid, router)
+}
+
+// observer returns a router that goes round the lab's link, and which the caller must close.
+func (g *Grid) observer() (*config.Grid, *metaclient.Router) {
+	g.t.Helper()
+	d := g.Dialer(North)
+	d.Grid.Link = ""
+	return d.Grid, metaclient.New(metaclient.Options{Dialer: d})
 }
 
 // WaitFor returns the first status that meets a condition.
 func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status.Report {
 	g.t.Helper()
-	d := g.Dialer(North)
-	d.Grid.Link = ""
-	router := metaclient.New(metaclient.Options{Dialer: d})
+	grid, router := g.observer()
 	defer router.Close()
 	var report *status.Report
 	Eventually(g.t, what, func() error {
-		if report = status.Collect(context.Background(), d.Grid, router); condition(report) {
+		if report = status.Collect(context.Background(), grid, router); condition(report) {
 			return nil
 		}
 		var text strings.Builder
@@ -65,10 +74,14 @@ func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status
 	return report
 }
 
-// WaitHealthy waits until every node is up and every file is at both sites.
+// WaitHealthy waits until every node is up and every file is at both sites. Each metadata server must
+// say so itself, since the primary may have yet to notice that one has restarted.
 func (g *Grid) WaitHealthy() {
 	g.t.Helper()
-	g.WaitFor("a healthy grid", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == 0 && r.StoresInSurvey == 0 })
+	g.WaitFor("a healthy grid", func(r *status.Report) bool {
+		silent := slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.Silent })
+		return r.Healthy() && !silent && r.SingleSiteFiles == 0 && r.StoresInSurvey == 0
+	})
 }
 
 // Metric returns the value of one of a node's or a mount's metrics, or zero if it has none by that name.

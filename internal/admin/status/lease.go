@@ -42,7 +42,7 @@ func Switchover(ctx context.Context, grid *config.Grid, router Router, site stri
 	if err != nil {
 		return nil, err
 	}
-	switch r := Collect(ctx, grid, router); {
+	switch r := Inspect(ctx, grid, router); {
 	case r.Mode == ReadOnly:
 		return nil, fmt.Errorf("cannot move the lease to %s: the grid is read-only; `twinfs status` says why", site)
 	case r.LeaseSite == site:
@@ -98,9 +98,9 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 	if err != nil {
 		return nil, err
 	}
-	s := ask(ctx, grid, asker)
+	s := ask(ctx, grid, asker, fully)
 	for end := time.Now().Add(witnessPatience); !s.hearsWitness(site) && time.Now().Before(end) && wait.Sleep(ctx, takeoverPoll); {
-		s = ask(ctx, grid, asker)
+		s = ask(ctx, grid, asker, fully)
 	}
 	r := s.report()
 	p := &Promotion{Site: site, Lose: grid.Sites[1-index], grid: grid, epoch: r.Epoch, events: r.Events}

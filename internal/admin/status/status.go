@@ -35,12 +35,30 @@ type Asker interface {
 }
 
 // Collect asks the grid's metadata servers and reports what they say. Silence is
-// a finding like any other, so it cannot fail.
+// a finding like any other, so it cannot fail. It is for those who ask again and
+// again: a server that is a little late goes unheard.
 func Collect(ctx context.Context, grid *config.Grid, asker Asker) *Report {
-	s := ask(ctx, grid, asker)
+	return collect(ctx, grid, asker, quickly)
+}
+
+// Inspect is Collect for those who ask once, and act on the answer. It waits for each server that the primary hears.
+func Inspect(ctx context.Context, grid *config.Grid, asker Asker) *Report {
+	return collect(ctx, grid, asker, fully)
+}
+
+// A manner says whether a survey waits for a server that is alive and late.
+type manner int
+
+const (
+	quickly manner = iota
+	fully
+)
+
+func collect(ctx context.Context, grid *config.Grid, asker Asker, how manner) *Report {
+	s := ask(ctx, grid, asker, how)
 	// While a follower has its lease there was a primary a moment ago, which may only
 	// be slow to answer.
-	for end := time.Now().Add(patience); !s.best.Serving && slices.ContainsFunc(s.answers, leased); s = ask(ctx, grid, asker) {
+	for end := time.Now().Add(patience); !s.best.Serving && slices.ContainsFunc(s.answers, leased); s = ask(ctx, grid, asker, how) {
 		if time.Now().After(end) || !wait.Sleep(ctx, secondOpinion) {
 			break
 		}
@@ -62,7 +80,7 @@ type survey struct {
 	diskFaults map[string]*wire.DiskFault
 }
 
-func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
+func ask(ctx context.Context, grid *config.Grid, asker Asker, how manner) *survey {
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	type outcome struct {
@@ -80,24 +98,31 @@ func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
 	}
 
 	s := &survey{grid: grid, best: &wire.Status{}, incompatible: map[string]error{}}
-	for range servers {
+	awaited := slices.Clone(servers[:])
+	isAlive := func(server config.Node) bool { return voterIn(s.best, server.Name).GetHeard() }
+	for len(awaited) > 0 {
 		o := <-outcomes
-		if o.status == nil {
-			if fault := wire.DiskFaultIn(o.err); fault != nil {
-				s.noteDisks(map[string]*wire.DiskFault{o.server: fault})
-			} else if errors.Is(o.err, transport.ErrIncompatible) {
-				s.incompatible[o.server] = o.err
-			} else if o.err != nil && refused(o.err) {
-				s.refusal = o.err
-			}
-			continue
+		awaited = slices.DeleteFunc(awaited, func(server config.Node) bool { return server.Name == o.server })
+		if o.status != nil {
+			s.add(o.status)
+		} else {
+			s.addFailure(o.server, o.err)
 		}
-		s.add(o.status)
-		if o.status.Serving {
+		if s.best.Serving && (how == quickly || !slices.ContainsFunc(awaited, isAlive)) {
 			defer time.AfterFunc(secondOpinion, stop).Stop()
 		}
 	}
 	return s
+}
+
+func (s *survey) addFailure(server string, err error) {
+	if fault := wire.DiskFaultIn(err); fault != nil {
+		s.noteDisks(map[string]*wire.DiskFault{server: fault})
+	} else if errors.Is(err, transport.ErrIncompatible) {
+		s.incompatible[server] = err
+	} else if err != nil && refused(err) {
+		s.refusal = err
+	}
 }
 
 func refused(err error) bool {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -228,6 +229,41 @@ func TestSilentServersAreNotWaitedForLong(t *testing.T) {
 		if _, _, took := s.collect(t); took != want {
 			t.Errorf("with %v down it took %v, want %v", s.down, took, want)
 		}
+	}
+}
+
+// tardy is a scenario in which one server takes a while to answer.
+type tardy struct {
+	scenario
+	server string
+	by     time.Duration
+}
+
+func (s *tardy) Ask(ctx context.Context, server string, request *wire.Request) (*wire.Reply, error) {
+	if server == s.server && !wait.Sleep(ctx, s.by) {
+		return nil, ctx.Err()
+	}
+	return s.scenario.Ask(ctx, server, request)
+}
+
+func TestX4870AnInspectionWaitsForAServerThatThePrimaryHears(t *testing.T) {
+	for name, c := range map[string]struct {
+		grid   tardy
+		took   time.Duration
+		silent bool
+	}{
+		"late":         {tardy{scenario{primary: north1}, south1, time.Second}, time.Second, false},
+		"out of reach": {tardy{scenario{primary: north1}, south1, time.Hour}, patience, true},
+		"dead":         {tardy{scenario: scenario{primary: north1, down: list{south1}}}, secondOpinion, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			r := Inspect(t.Context(), c.grid.grid(), &c.grid)
+			silent := slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Silent })
+			if took := time.Since(start); took != c.took || silent != c.silent {
+				t.Errorf("%s: it took %v, and silent = %v; want %v and %v", name, took, silent, c.took, c.silent)
+			}
+		})
 	}
 }
 

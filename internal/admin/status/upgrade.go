@@ -15,7 +15,7 @@ func FinishUpgrade(ctx context.Context, grid *config.Grid, router Router, force 
 		return err
 	}
 	// A primary of the last release takes the request to be about the protocol before.
-	if best := ask(ctx, grid, router).best; best.Serving && best.OldestProtocol != wire.NewestProtocol {
+	if best := ask(ctx, grid, router, quickly).best; best.Serving && best.OldestProtocol != wire.NewestProtocol {
 		return fmt.Errorf("upgrade %s first, which is the primary and still speaks protocol %d", best.Server, wire.OldestProtocol)
 	}
 	return nil

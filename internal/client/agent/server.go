@@ -172,7 +172,7 @@ func (s *Server) session(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) status(w http.ResponseWriter, r *http.Request) {
-	report := status.Collect(r.Context(), s.o.Dialer.Grid, s.o.Router)
+	report := status.Inspect(r.Context(), s.o.Dialer.Grid, s.o.Router)
 	report.KeepLostChangesOf(s.caller(r).Uid)
 	if r.URL.Query().Has(formatJSON) {
 		json.NewEncoder(w).Encode(report)

@@ -145,6 +145,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [43. One account cannot exhaust a server](043-per-account-limits.md). One account cannot exhaust a server.
 - [49. Space outside quotas](049-space-outside-quotas.md). Unsaved uploads, old generations of open files and a mount's spool count against a user.
 - [36. The WebDAV library only writes the XML](036-webdav-only-for-xml.md). The WebDAV library's handler would have broken promises.
+- [600. A real OpenID provider](600-a-real-openid-provider.md). Glewlwyd demanded a nonce.
 
 ## Operating
 

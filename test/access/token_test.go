@@ -159,7 +159,11 @@ func testGuests(t *testing.T, w *world) {
 }
 
 func (s shell) logIn(scopes ...string) {
-	cmd := s.command("login", "--scope", scopes[0], "--scope", scopes[1])
+	s.logInBy(s.issuer.Approve, "--scope", scopes[0], "--scope", scopes[1])
+}
+
+func (s shell) logInBy(approve func(code string), flags ...string) {
+	cmd := s.command(append([]string{"login"}, flags...)...)
 	out, err := cmd.StdoutPipe()
 	succeed(s.t, err)
 	cmd.Stderr = cmd.Stdout
@@ -167,7 +171,7 @@ func (s shell) logIn(scopes ...string) {
 	var said []string
 	for lines := bufio.NewScanner(out); lines.Scan(); said = append(said, lines.Text()) {
 		if _, code, ok := strings.Cut(lines.Text(), "confirm the code "); ok {
-			s.issuer.Approve(code)
+			approve(code)
 		}
 	}
 	if err := cmd.Wait(); err != nil {

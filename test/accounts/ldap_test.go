@@ -15,7 +15,6 @@ import (
 
 	"github.com/go-ldap/ldap/v3"
 
-	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -67,18 +66,10 @@ member: cn=lhc,dc=kestrel
 
 `
 
-func freeAddress(t *testing.T) string {
-	var reserved ports.Set
-	t.Cleanup(reserved.Release)
-	address, err := reserved.Any()
-	succeed(t, err)
-	return address
-}
-
 // startSlapd returns an OpenLDAP server's folder and addresses, and a connection that may change it.
 func startSlapd(t *testing.T) (dir, plain, secure string, root *ldap.Conn) {
 	gridtest.Need(t, "slapd", "slapadd")
-	dir, plain, secure = t.TempDir(), "ldap://"+freeAddress(t), "ldaps://"+freeAddress(t)
+	dir, plain, secure = t.TempDir(), "ldap://"+gridtest.FreeAddress(t), "ldaps://"+gridtest.FreeAddress(t)
 	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1
 	lender.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)

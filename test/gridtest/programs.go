@@ -6,7 +6,21 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 )
+
+// FreeAddress returns an address for a server, which no grid takes while the test lasts.
+func FreeAddress(t *testing.T) string {
+	t.Helper()
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	address, err := reserved.Any()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return address
+}
 
 // RunTool returns all that a program prints. If it fails, so does the test, which goes on.
 func RunTool(t *testing.T, input, name string, args ...string) string {

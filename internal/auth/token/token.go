@@ -43,6 +43,7 @@ type Claims struct {
 	Issuer  string  `json:"iss"`
 	Issued  float64 `json:"iat"`
 	Expires float64 `json:"exp"`
+	Nonce   string  `json:"nonce"`
 }
 
 // Peek reads a token without verifying it.

@@ -12,6 +12,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
+	"github.com/twinfs/twinfs/internal/auth/token"
 	"github.com/twinfs/twinfs/internal/base/config"
 )
 
@@ -44,10 +45,13 @@ func (p *Provider) flow(redirectURL string) *oauth2.Config {
 // An Attempt is a login that has begun. Only the browser that began it may know it.
 type Attempt struct{ State, Verifier, RedirectURL string }
 
+// nonce is for the issuers that demand one, though PKCE already ties the code to the attempt.
+func (a Attempt) nonce() string { return a.State }
+
 // Begin returns the address at which the user logs in. The issuer then sends them to redirectURL.
 func (p *Provider) Begin(redirectURL string) (address string, a Attempt) {
 	a = Attempt{State: rand.Text(), Verifier: oauth2.GenerateVerifier(), RedirectURL: redirectURL}
-	return p.flow(redirectURL).AuthCodeURL(a.State, oauth2.S256ChallengeOption(a.Verifier), audienceOf(p.issuer)), a
+	return p.flow(redirectURL).AuthCodeURL(a.State, oauth2.S256ChallengeOption(a.Verifier), oidc.Nonce(a.nonce()), audienceOf(p.issuer)), a
 }
 
 // Finish takes the query with which the user has come back.
@@ -64,6 +68,10 @@ func (p *Provider) Finish(ctx context.Context, a Attempt, answer url.Values) (*L
 	granted, err := p.flow(a.RedirectURL).Exchange(withTimeouts(ctx), answer.Get("code"), oauth2.VerifierOption(a.Verifier), audienceOf(p.issuer))
 	if err != nil {
 		return nil, err
+	}
+	idToken, _ := granted.Extra("id_token").(string)
+	if claims, err := token.Peek(idToken); err == nil && claims.Nonce != "" && claims.Nonce != a.nonce() {
+		return nil, errors.New("the issuer's token is for another login")
 	}
 	l := new(Login)
 	return l, l.take(granted)

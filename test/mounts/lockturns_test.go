@@ -57,7 +57,7 @@ func TestX4660AWriterGetsItsLockAmongPollingReaders(t *testing.T) {
 	}
 }
 
-func TestASharedLockThatIsReusedIsAsGoodAsAnyOther(t *testing.T) {
+func TestSharedLocksThatComeAndGoAsADatabasesDo(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=1", "--rtt=2ms")

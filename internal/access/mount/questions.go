@@ -33,15 +33,9 @@ func (fs *fileSystem) answerQuestion(ctx context.Context, filesOpened []uint64) 
 	return slices.DeleteFunc(unfinished, func(ino uint64) bool { return ino == 0 })
 }
 
-// releaseClosed returns once the locks that no program has are gone: those of the files that have been closed, and the spares.
+// releaseClosed returns once the locks of the files that have been closed are gone.
 func (fs *fileSystem) releaseClosed(ctx context.Context) {
-	locked := fs.locks.locked.List()
-	var spares sync.WaitGroup
-	for _, f := range locked {
-		spares.Go(func() { f.GiveBackSpareLocks(ctx) })
-	}
-	fs.awaitReleases(ctx, locked)
-	spares.Wait()
+	fs.awaitReleases(ctx, fs.locks.locked.List())
 }
 
 // awaitReleases returns once those of some open files that the kernel has let go of have been saved and unlocked.

@@ -29,9 +29,6 @@ func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
 	return h.locks.Unlock(ctx, owner, flock)
 }
 
-// GiveBackSpareLocks is locks.Holder's GiveBackSpares.
-func (h *Handle) GiveBackSpareLocks(ctx context.Context) { h.locks.GiveBackSpares(ctx) }
-
 // Guard is locks.Holder's.
 func (h *Handle) Guard(owner uint64, flock, ofPart bool) *Guard {
 	return h.locks.Guard(owner, flock, ofPart)
@@ -108,16 +105,6 @@ func (f lockedFile) State() locks.State {
 	defer v.mu.Unlock()
 	a := v.base.attr
 	return locks.State{Generation: a.GetGeneration(), Size: a.GetSize(), Modified: a.GetMtime(), Dirty: v.latest() != nil}
-}
-
-func (f lockedFile) IsCurrent(ctx context.Context) bool {
-	get := &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: f.access.ref()}}
-	reply, err := f.vnode.engine.router.Do(ctx, &wire.Request{Caller: f.access.caller, Op: get})
-	if err != nil || reply.Stale {
-		return false
-	}
-	a := reply.Attr
-	return f.State() == locks.State{Generation: a.Generation, Size: a.Size, Modified: a.Mtime}
 }
 
 // forfeitLocks notes the locks that went with an ended epoch. Others may have taken

@@ -32,8 +32,6 @@ type File interface {
 	Identify() (*wire.Caller, *wire.Ref, *wire.Grant)
 	// State returns the file as this opening sees it.
 	State() State
-	// IsCurrent reports whether that state is surely the newest that has been saved. It asks no server if the cache can tell.
-	IsCurrent(context.Context) bool
 	// SharedTable returns the Table of the openings that share one view of the file, which this opening may not.
 	SharedTable() *Table
 	// Retain keeps the file's state until release is called. It returns nil if that state has gone.
@@ -112,21 +110,10 @@ type Request struct {
 func (h *Holder) Lock(ctx context.Context, r Request) error {
 	if r.Kind == wire.Lock_UNLOCK {
 		h.dropStandIns(r.Lock)
-		if h.leaveSpare(ctx, r.Lock) {
-			return h.file.Failure()
-		}
-		if !coversEverything(r.Lock) {
-			if err := h.table.giveBack(ctx, ownerOf(r.Lock)); err != nil {
-				return err
-			}
-		}
 		held := h.current().toUnlock(r.Lock)
 		return cmp.Or(h.unlock(ctx, held, r.Lock), h.unpublished(held))
 	}
-	if h.takeSpare(ctx, r.Lock) {
-		return nil
-	}
-	if err := cmp.Or(h.table.giveBack(ctx, ownerOf(r.Lock)), h.dropNamesake(ctx, r)); err != nil {
+	if err := h.dropNamesake(ctx, r); err != nil {
 		return err
 	}
 	held := h.current().heldBy(ownerOf(r.Lock))
@@ -249,15 +236,6 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock, queues bool) error {
 		}
 		return h.tryLock(ctx, l, queues)
 	}
-	if before.hasSpares() { // which another of the owner's threads has just left
-		t.mu.Unlock()
-		t.ordering.Unlock()
-		if err := t.giveBack(ctx, owner); err != nil {
-			return err
-		}
-		return h.tryLock(ctx, l, queues)
-	}
-	held.reuse = reuseAfter(before, l)
 	if before != nil {
 		held.exclusive, held.state, held.loss = held.exclusive || before.exclusive, before.state, before.loss
 		held.guards, held.barred = before.guards, before.barred
@@ -283,7 +261,6 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock, queues bool) error {
 
 	reply, err := call.Wait(patient)
 	t.mu.Lock()
-	held.answered(l, err)
 	if now := t.byOwner[owner]; err == nil && now != nil {
 		now.state = max(now.state, lockGranted)
 	} else if now == &held && before == nil && !errors.Is(err, wire.Unknown) && held.state == lockRequested {

@@ -3,7 +3,6 @@ package locks
 import (
 	"math"
 	"sync"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -21,12 +20,6 @@ func (o lockOwner) everything() *wire.Lock {
 	return &wire.Lock{Kind: wire.Lock_UNLOCK, Flock: o.flock, Owner: o.id, End: math.MaxInt64}
 }
 
-func (o lockOwner) unlockOf(r ranges.Range) *wire.Lock {
-	l := o.everything()
-	l.Start, l.End = r.From, min(r.To-1, math.MaxInt64)
-	return l
-}
-
 // contendsWith reports whether two owners' locks can conflict.
 func (o lockOwner) contendsWith(other lockOwner) bool {
 	return o.flock == other.flock && o.id != other.id
@@ -34,7 +27,7 @@ func (o lockOwner) contendsWith(other lockOwner) bool {
 
 func coversEverything(l *wire.Lock) bool { return l.Flock || l.Start == 0 && l.End >= math.MaxInt64 }
 
-// lockState goes one way, unless only spares are left: requested ──▶ granted ──▶ lost.
+// lockState goes one way: requested ──▶ granted ──▶ lost.
 type lockState int
 
 const (
@@ -103,7 +96,6 @@ type heldLock struct {
 	state     lockState
 	loss      func() error // see File.WatchLosses; as of the first of them
 	guards    Guards       // that have been made of them
-	reuse     *reuse       // nil if they can leave no spares
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
@@ -144,12 +136,8 @@ func (t *Table) toUnlock(l *wire.Lock) *heldLock {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	held := t.byOwner[ownerOf(l)]
-	switch {
-	case held == nil:
-	case coversEverything(l):
+	if held != nil && coversEverything(l) {
 		held.leaving = true
-	case held.reuse != nil: // the unlock may fail, or pass a request in flight
-		held.reuse.until = time.Time{}
 	}
 	return held
 }

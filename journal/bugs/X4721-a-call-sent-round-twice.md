@@ -5,4 +5,4 @@
 - **Cause:** the kernel gives one more try. The record of that try ends with time, and none is made when a look-up gives the `ESTALE`.
 - **Fix:** the walk itself notes each `ESTALE`, and is then never postponed.
 - **Cost:** none.
-- **Test:** `TestX4721ACallIsSentRoundOnlyOnceHoweverLongThatTakes`.
+- **Test:** `TestX4721ACallIsSentRoundOnlyOnceHoweverLongThatTakes`, which went with the second walk into [a patch](../patches/541-second-walks.patch).

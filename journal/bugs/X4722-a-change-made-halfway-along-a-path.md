@@ -6,4 +6,4 @@
 - **Fix:** a path with `..` after a name has no walk, and so no early answers and no second walk.
   A path that meets a symbolic link on the mount before its last directory has no second walk either, since the link may lead back.
 - **Cost:** such calls queue for the kernel's locks, as in 0.4.0.
-- **Test:** `TestX4722NoChangeIsMadeHalfwayAlongAPath`.
+- **Test:** `TestX4722NoChangeIsMadeHalfwayAlongAPath`, which went with the second walk into [a patch](../patches/541-second-walks.patch).

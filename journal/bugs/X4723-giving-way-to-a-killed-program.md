@@ -5,4 +5,4 @@
 - **Cause:** a change that had been made in a second walk stood in the way until a check, once a second, found its thread gone.
 - **Fix:** whoever would give way asks whether that thread lives.
 - **Cost:** a read of `/proc` for each change that is in the way.
-- **Test:** `TestX4723ARemovalDoesNotGiveWayToAKilledProgram`.
+- **Test:** `TestX4723ARemovalDoesNotGiveWayToAKilledProgram`, which went with the second walk into [a patch](../patches/541-second-walks.patch).

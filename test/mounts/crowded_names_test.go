@@ -18,7 +18,7 @@ import (
 const crowd = 8
 
 // inCrowds runs rounds of a race, each in a new directory of a mount whose kernel checks no permissions. It goes on
-// until a hundred changes have been made during second walks. The race's outcome must be right whichever way they are made.
+// until a hundred names have been looked up early. The race's outcome must be right whenever they are looked up.
 func inCrowds(t *testing.T, round func(t *testing.T, dir, elsewhere string)) {
 	gridtest.Long(t)
 	t.Parallel()
@@ -27,7 +27,7 @@ func inCrowds(t *testing.T, round func(t *testing.T, dir, elsewhere string)) {
 	succeed(t, spare.Close())
 	g, metrics := gridtest.Start(t, "--stores=1", "--rtt=2ms"), spare.Addr().String()
 	mount := g.AddMount(gridtest.South, "--default-permissions=false", "--metrics", metrics)
-	enough := regexp.MustCompile(`\ntwinfs_mount_unlocked_changes_total \d{3}`)
+	enough := regexp.MustCompile(`\ntwinfs_mount_early_lookups_total \d{3}`)
 	for i := range 1000 {
 		name := fmt.Sprint("/", i)
 		succeed(t, os.Mkdir(mount+name, 0o755))
@@ -37,7 +37,7 @@ func inCrowds(t *testing.T, round func(t *testing.T, dir, elsewhere string)) {
 			return
 		}
 	}
-	t.Error("changes are not made outside the kernel's locks")
+	t.Error("names are not looked up outside the kernel's locks")
 }
 
 func together(count int, do func(i int)) {

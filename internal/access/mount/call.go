@@ -50,7 +50,6 @@ type call struct {
 	wantsSize   bool                        // of an extended attribute, and not its value
 	seen        atomic.Pointer[caller.Call] // by systemCall
 	paths       []string                    // read by pathTexts
-	unlocked    bool                        // it is a rename or an unlink, and the kernel holds none of their locks
 	cache       kernelcache.Call
 	lockChecks  []func() error // see guard
 

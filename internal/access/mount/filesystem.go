@@ -63,8 +63,7 @@ type fileSystem struct {
 	fences   fences
 	saves    stages.Log
 
-	lastNames   lastNames
-	secondWalks secondWalks
+	lastNames lastNames
 
 	calls    atomic.Int64 // in progress
 	stopping atomic.Bool  // they are to give up
@@ -90,7 +89,6 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		doubts:       doubtTable{byReader: map[reader]*doubts{}},
 		rights:       rightsChecker{o.Protected, o.AllowOther && o.IDs.TellsUsersApart()},
 	}
-	fs.secondWalks.givingWay.Now = time.Now
 	fs.cache = kernelcache.New(kernelcache.Options{
 		Engine: o.Engine, Epoch: o.Router.Epoch, IDs: o.IDs, Machine: machine, Nodes: fs.nodes, StIno: fs.stIno,
 		KernelJudges: o.DefaultPermissions, SeveralUsers: fs.rights.severalUsers,

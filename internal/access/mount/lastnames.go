@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,22 +30,13 @@ type walk struct {
 	paths []string
 	ends  []pathEnd
 	next  int // the path whose last directory is to come
-
-	crowded bool // when it last came to the end of its paths
-	lastTry bool // the kernel has had its one ESTALE
-
-	metLink bool
-	viaLink bool // it came to a last directory after a symbolic link, and so may have been there before
 }
 
 // A pathEnd is a path's last two names.
 type pathEnd struct {
 	dirName, name string
 	dir           *node
-
-	early *earlyAnswer
-	told  bool  // the kernel has looked the name up
-	found *node // by that look-up, if anything
+	early         *earlyAnswer
 }
 
 type earlyAnswer struct {
@@ -145,31 +134,15 @@ func turnsBack(path string) bool {
 	return strings.Contains(strings.TrimLeft(path, "./"), "/../")
 }
 
-// noteOutcome follows each request of a walk, since an ESTALE uses up the call's second try.
-func (t *lastNames) noteOutcome(c *call, err error) {
-	if isStale(err) {
-		if w := t.walkOf(c); w != nil {
-			w.lastTry = true
-		}
-	}
-}
-
-func isStale(err error) bool {
-	return err == errno(unix.ESTALE) || err != nil && wire.KindOf(err).Errno() == unix.ESTALE
-}
-
 func cutLast(path string) (above, name string) {
 	at := strings.LastIndexByte(path, '/')
 	return strings.TrimRight(path[:max(at, 0)], "/"), path[at+1:]
 }
 
-// endWalk returns the thread's walk, if it has one, and forgets it.
-func (t *lastNames) endWalk(by thread) *walk {
+func (t *lastNames) endWalk(by thread) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	w := t.byThread[by]
 	delete(t.byThread, by)
-	return w
 }
 
 // endAt returns the path that ends at a name, or nil. It allows a nil walk.
@@ -200,17 +173,15 @@ func (w *walk) takeEarly(c *call, dir *node, name string) (answer *earlyAnswer) 
 
 // step follows each of the walk's look-ups, with what that has found, if anything.
 func (w *walk) step(c *call, name string, found *node, lent bool) {
-	if e := w.endAt(c.node(), name); e != nil {
-		if e.told, e.found = true, found; found == nil && e != &w.ends[len(w.ends)-1] {
-			c.fs.lastNames.endWalk(c.from.Pid) // as the call does
-		}
+	if e := w.endAt(c.node(), name); e != nil && found == nil && e != &w.ends[len(w.ends)-1] {
+		c.fs.lastNames.endWalk(c.from.Pid) // as the call does
 	}
 	// Several directories on the way may have such a name, so what was learnt at an earlier one may be about the wrong directory.
 	if slices.ContainsFunc(w.ends, func(e pathEnd) bool { return e.dirName == name }) {
-		w.forgetAnswers()
-		w.viaLink = w.viaLink || w.metLink
+		for i := range w.ends {
+			w.ends[i].early = nil
+		}
 	}
-	w.metLink = w.metLink || found != nil && found.Attr.Load().Mode&unix.S_IFMT == unix.S_IFLNK
 	if name != w.ends[w.next].dirName {
 		return
 	}
@@ -224,22 +195,17 @@ func (w *walk) step(c *call, name string, found *node, lent bool) {
 	}
 }
 
-func (w *walk) forgetAnswers() {
-	for i := range w.ends {
-		w.ends[i].early, w.ends[i].told, w.ends[i].found = nil, false, nil
-	}
-}
-
 func (w *walk) askEarly(c *call) {
 	t, first, last := &c.fs.lastNames, w.ends[0].dir, w.ends[len(w.ends)-1].dir
-	if w.crowded = false; first == nil || last == nil || c.fs.names.isLastTryToChange(c) {
+	if first == nil || last == nil || c.fs.names.isLastTryToChange(c) {
 		return
 	}
-	if w.crowded = t.isCrowded(c.from.Pid, first.ID); first != last {
+	crowded := t.isCrowded(c.from.Pid, first.ID)
+	if first != last {
 		between, there := t.isCrowded(c.from.Pid, renameLock), t.isCrowded(c.from.Pid, last.ID)
-		w.crowded = w.crowded || between || there
+		crowded = crowded || between || there
 	}
-	if !w.crowded {
+	if !crowded {
 		return
 	}
 	var other sync.WaitGroup

@@ -33,9 +33,6 @@ var (
 	earlyLookups = monitor.New.NewCounter(prometheus.CounterOpts{
 		Name: "twinfs_mount_early_lookups_total", Help: "Names that were looked up before the kernel locked their directory.",
 	})
-	secondWalkChanges = monitor.New.NewCounter(prometheus.CounterOpts{
-		Name: "twinfs_mount_unlocked_changes_total", Help: "Renames and unlinks that waited for their commits outside the kernel's locks.",
-	})
 	callErrors = monitor.New.NewCounterVec(prometheus.CounterOpts{
 		Name: "twinfs_mount_errors_total", Help: "Errors that programs were given.",
 	}, []string{"errno"})

@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -13,17 +12,7 @@ import (
 )
 
 // lookup is one step of a path. The server checks the right to search.
-func (l *live) lookup(c *call, name string) (_ stat, err error) {
-	defer func() { l.fs.lastNames.noteOutcome(c, err) }()
-	again := l.fs.secondWalks.of(c.from.Pid)
-	if again != nil && !again.isFor(c) {
-		l.fs.secondWalks.end(l.fs, c.from.Pid, again)
-		again = nil
-	}
-	if s, repeated, err := again.repeat(c, name); repeated {
-		return s, err
-	}
-	l.fs.secondWalks.awaitWay(c)
+func (l *live) lookup(c *call, name string) (stat, error) {
 	l.fs.names.awaitSlowSave(c)
 	if !l.fs.kernelJudges || c.systemCall().HasNoPath() { // or else the stat of the directory has just checked
 		if err := c.checkClimbsOfPath(); err != nil {
@@ -33,10 +22,8 @@ func (l *live) lookup(c *call, name string) (_ stat, err error) {
 	c.notePassed()
 	w := l.fs.lastNames.walkOf(c)
 	s, err := l.find(c, c.node(), name, w)
-	if found := l.fs.node(s.node); again != nil {
-		l.fs.secondWalks.step(c, again, name, found)
-	} else if w != nil {
-		w.step(c, name, found, s.terms.Name > 0)
+	if w != nil {
+		w.step(c, name, l.fs.node(s.node), s.terms.Name > 0)
 	}
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
 		c.lookedUp = ""
@@ -147,9 +134,6 @@ func (l liveChanges) named(c *call, name string, a *wire.Attr) *node {
 }
 
 func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, error) {
-	if err := l.fs.secondWalks.beforeGiving(c, c.node(), name); err != nil {
-		return stat{}, err
-	}
 	if create.Mode&unix.S_IFMT == unix.S_IFREG {
 		return l.makeRegular(c, name, create)
 	}
@@ -169,9 +153,6 @@ func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, er
 
 func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 	file, dir := l.fs.node(id), c.node()
-	if err := l.fs.secondWalks.beforeGiving(c, dir, name); err != nil {
-		return stat{}, err
-	}
 	if err := l.fs.names.refuseStandIn(c, file); err != nil {
 		return stat{}, err
 	}
@@ -191,13 +172,16 @@ func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 	return l.fs.statOf(n, c.inKernel(n).Linked(reply.Attr)), nil
 }
 
-func (l liveChanges) remove(c *call, name string, isDir bool) error {
-	name = strings.Clone(name) // the kernel's buffer is reused, and the change may outlive this request
-	return l.fs.secondWalks.change(c, func(c *call) error { return l.sendRemove(c, name, isDir) }, place{c.node(), name})
+// noteTaken follows a request that may have taken a name from what had it.
+func (c *call) noteTaken(dir *node, name string) {
+	dir.Removals.Add(1)
+	c.fs.lastNames.changed(dir, name)
+	c.fs.lastNames.endWalk(c.from.Pid)
 }
 
-func (l liveChanges) sendRemove(c *call, name string, isDir bool) error {
+func (l liveChanges) remove(c *call, name string, isDir bool) error {
 	dir := c.node()
+	defer c.noteTaken(dir, name)
 	if err := c.fs.paths.revalidateToChange(c, dir); err != nil {
 		return err
 	}
@@ -223,16 +207,12 @@ func (l liveChanges) rename(c *call, from string, toID uint64, to string, flags 
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return errno(unix.EINVAL)
 	}
-	source, target := place{c.node(), strings.Clone(from)}, place{l.fs.node(toID), strings.Clone(to)}
-	send := func(c *call) error { return l.sendRename(c, source.name, target.dir, target.name, flags) }
-	return l.fs.secondWalks.change(c, send, source, target)
-}
-
-func (l liveChanges) sendRename(c *call, from string, toDir *node, to string, flags uint32) error {
-	fromDir := c.node()
+	fromDir, toDir := c.node(), l.fs.node(toID)
+	defer c.noteTaken(fromDir, from)
+	defer c.noteTaken(toDir, to)
 	exchange, noReplace := flags&unix.RENAME_EXCHANGE != 0, flags&unix.RENAME_NOREPLACE != 0
 	var doomed *node
-	if !exchange && !c.unlocked {
+	if !exchange {
 		doomed = l.fs.names.doomedAt(c, toDir, to)
 	}
 	for _, dir := range [...]*node{fromDir, toDir} {

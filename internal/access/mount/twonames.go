@@ -99,6 +99,8 @@ func (m *namer) takeName(c *call, doomed, dir *node, name string, send func(*wir
 		case doomed != nil && errors.Is(err, wire.Changed):
 			c.fs.nodes.Leave(&doomed.Node) // or the next try might expect it too
 			err = m.changeError(c, errPathChanged)
+		case doomed != nil && err == nil:
+			doomed.Dead.Store(true)
 		default:
 			err = inDir(err)
 		}
@@ -106,16 +108,11 @@ func (m *namer) takeName(c *call, doomed, dir *node, name string, send func(*wir
 	if doomed == nil {
 		return send(nil)
 	}
-	return c.fs.secondWalks.remove(c, doomed, func() error {
-		err := send(&wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.Ino})
-		if errors.Is(err, wire.Changed) {
-			if reply, gone := c.getAttr(doomed, false); errors.Is(gone, wire.Gone) || gone == nil && !reply.Stale && reply.Attr.Nlink == 0 {
-				err = send(nil)
-			}
-		}
-		if err == nil {
-			doomed.Dead.Store(true)
-		}
+	if err = send(&wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.Ino}); !errors.Is(err, wire.Changed) {
 		return err
-	})
+	}
+	if reply, gone := c.getAttr(doomed, false); errors.Is(gone, wire.Gone) || gone == nil && !reply.Stale && reply.Attr.Nlink == 0 {
+		return send(nil)
+	}
+	return err
 }

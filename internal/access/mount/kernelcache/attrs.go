@@ -67,9 +67,6 @@ func (k Inode) LookedUp(dir *nodes.Node, name string, a *wire.Attr) (*wire.Attr,
 	return k.show(a), nil
 }
 
-// Repeated is for a look-up that must find the node again, and cannot fail. It shows the newest that is known.
-func (k Inode) Repeated() *wire.Attr { return k.show(k.n.Attr.Load()) }
-
 // Made is for a node that the call has made.
 func (k Inode) Made(a *wire.Attr) *wire.Attr { return k.tell(a) }
 

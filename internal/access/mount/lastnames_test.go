@@ -74,15 +74,6 @@ func (w walker) follow(dirs string) uint64 {
 	return way[len(way)-1]
 }
 
-// tryUnlink is one of the kernel's two tries.
-func (w walker) tryUnlink(dirs, name string) fuse.Status {
-	dir := w.follow(dirs)
-	if w.lookUp(dir, name) == 0 {
-		return fuse.ENOENT
-	}
-	return w.fs.Unlink(nil, new(from(walkerPID, dir)), name)
-}
-
 func TestX4720AnEarlyAnswerIsOnlyForItsOwnDirectory(t *testing.T) {
 	t.Parallel()
 	w := startWalker(t, "data/", "data/old/", "data/old/data/", "data/x")
@@ -90,62 +81,5 @@ func TestX4720AnEarlyAnswerIsOnlyForItsOwnDirectory(t *testing.T) {
 	source, target := w.follow("data"), w.follow("data/old/data")
 	if w.lookUp(source, "x") == 0 || w.lookUp(target, "x") != 0 {
 		t.Error("a name was answered for from another directory of the same name")
-	}
-}
-
-func TestX4721ACallIsSentRoundOnlyOnceHoweverLongThatTakes(t *testing.T) {
-	t.Parallel()
-	w := startWalker(t, "a/", "a/b/", "a/b/x")
-	w.enter(unix.SYS_UNLINKAT, "a/b/x")
-	if status := w.tryUnlink("a/b", "x"); status != fuse.Status(unix.ESTALE) {
-		t.Fatalf("the first try gave %v", status)
-	}
-	w.mount.secondWalks.of(walkerPID).since = time.Now().Add(-time.Minute) // as if the mount had been frozen
-	w.mount.names.retries.Now = func() time.Time { return time.Now().Add(time.Minute) }
-	if status := w.tryUnlink("a/b", "x"); !status.Ok() {
-		t.Errorf("the last try gave %v", status)
-	}
-}
-
-// The rest of such a path could still fail, and the call with it.
-func TestX4722NoChangeIsMadeHalfwayAlongAPath(t *testing.T) {
-	t.Parallel()
-	w := startWalker(t, "out/", "out/lib/", "out/x")
-	w.enter(unix.SYS_UNLINKAT, "out/lib/../../out/x")
-	if w.tryUnlink("out/lib/../../out", "x").Ok() {
-		return // there is no second walk
-	}
-	dir := w.follow("out")
-	if w.enter(unix.SYS_GETPID); w.lookUp(dir, "x") == 0 {
-		t.Error("the file was removed before the kernel had followed its path")
-	}
-}
-
-func TestX4722NorAlongOneThatComesBackThroughALink(t *testing.T) {
-	t.Parallel()
-	w := startWalker(t, "out/", "out/up", "out/x")
-	w.enter(unix.SYS_UNLINKAT, "out/up/out/x")
-	w.follow("out/up") // whose target is taken to be ".."
-	if status := w.tryUnlink("out", "x"); !status.Ok() {
-		t.Errorf("the first try gave %v", status)
-	}
-}
-
-func TestX4723ARemovalDoesNotGiveWayToAKilledProgram(t *testing.T) {
-	t.Parallel()
-	w := startWalker(t, "a/", "a/x")
-	w.enter(unix.SYS_UNLINKAT, "a/x")
-	if status := w.tryUnlink("a", "x"); status != fuse.Status(unix.ESTALE) {
-		t.Fatalf("the first try gave %v", status)
-	}
-	w.mount.secondWalks.of(walkerPID).since = time.Now().Add(time.Hour) // so that the second walk is in time
-	w.follow("a")
-	w.with(func() { w.state = "State:\tZ (zombie)\n" })
-
-	w.enter(unix.SYS_UNLINKAT, "a")
-	cleaner := from(walkerPID+1, fuse.FUSE_ROOT_ID)
-	check(w.fs.Lookup(nil, &cleaner, "a", new(fuse.EntryOut)))
-	if status := w.fs.Rmdir(nil, &cleaner, "a"); !status.Ok() {
-		t.Errorf("removing the empty directory gave %v", status)
 	}
 }

@@ -6,7 +6,8 @@
 //   - A request is kept for at most KeptFor, and is then refused. Its place stays for placeLasts, in which its client asks again.
 //   - A request waits behind an earlier one that conflicts with it, unless its owner has a lock on the file, or the earlier one is stuck.
 //     So the queue makes no deadlock: if the holder is waiting for a later request, that is let through after stuckAfter.
-//   - An owner's unlock never overtakes a request of theirs that is then granted.
+//   - A request that has been kept is never granted. Its client may have frozen meanwhile, and would hold the lock until its
+//     session ended. It is summoned to ask again instead, and if it does not, it costs the others only placeLasts.
 //
 // See journal/542-locks-are-queued.md.
 package lockqueue
@@ -37,19 +38,21 @@ const (
 	Grant Verdict = iota
 	Refuse
 	Keep
+	Summon // a refusal, after which the next request will be granted if it comes soon
 )
 
 // A Ticket is one request's state. The zero Ticket is a new request's, and belongs to the Queue from then on.
 type Ticket struct {
-	begun, overtaken bool
-	until            time.Duration
+	kept  bool
+	until time.Duration
 }
 
 type place[R any] struct {
 	wants locks.Claim
 
 	request R
-	ticket  *Ticket // nil unless that request is kept
+	kept    bool // that request is, until then
+	until   time.Duration
 	leftAt  time.Duration
 
 	blocker locks.Claim // the lock that was last in its way, if any
@@ -64,31 +67,22 @@ func (p *place[R]) isStuck(now time.Duration) bool {
 type Queue[R any] struct {
 	byFile  map[uint64][]*place[R]
 	places  int
-	ready   []woken[R]
+	ready   []R
 	sweepAt time.Duration
-}
-
-type woken[R any] struct {
-	request R
-	ticket  *Ticket
-	ino     uint64
-	wants   locks.Claim
 }
 
 // Ask judges a request that is otherwise in order.
 func (q *Queue[R]) Ask(now time.Duration, request R, t *Ticket, ino uint64, s locks.Standing) Verdict {
-	if !t.begun {
-		t.begun, t.until = true, now+KeptFor
-	}
-	if t.overtaken {
-		return Refuse
+	if !t.kept {
+		t.until = now + KeptFor
 	}
 	line := q.byFile[ino]
-	at := slices.IndexFunc(line, func(p *place[R]) bool { return p.wants == s.Wants && p.ticket == nil })
+	at := slices.IndexFunc(line, func(p *place[R]) bool { return p.wants == s.Wants && !p.kept })
 	if at < 0 {
 		at = len(line)
 	}
-	if !s.IsBlocked() && (s.HasSome || !isBehind(now, s.Wants, line[:at])) {
+	isTurn := !s.IsBlocked() && (s.HasSome || !isBehind(now, s.Wants, line[:at]))
+	if isTurn && !t.kept {
 		if at < len(line) {
 			q.store(ino, slices.Delete(line, at, at+1))
 			q.places--
@@ -107,10 +101,13 @@ func (q *Queue[R]) Ask(now time.Duration, request R, t *Ticket, ino uint64, s lo
 	if p.leftAt = now; p.blocker != s.Blocker {
 		p.blocker, p.since = s.Blocker, now
 	}
-	if now >= t.until {
+	switch {
+	case isTurn:
+		return Summon
+	case now >= t.until:
 		return Refuse
 	}
-	p.request, p.ticket = request, t
+	p.request, p.kept, p.until, t.kept = request, true, t.until, true
 	return Keep
 }
 
@@ -127,35 +124,20 @@ func (q *Queue[R]) store(ino uint64, line []*place[R]) {
 	}
 }
 
-// Changed follows each lock or unlock of a file.
-func (q *Queue[R]) Changed(now time.Duration, ino uint64, by locks.Claim) {
-	if by.IsUnlock() {
-		for _, p := range q.byFile[ino] {
-			if p.ticket != nil && p.wants.SameOwner(by) {
-				q.wake(now, ino, p)
-			}
-		}
-		for _, w := range q.ready {
-			w.ticket.overtaken = w.ticket.overtaken || w.ino == ino && w.wants.SameOwner(by)
-		}
-	}
-	q.wakeFront(now, ino)
-}
-
-// wakeFront has the requests at the head of a line tried again. Those further back are tried when their time is up.
-func (q *Queue[R]) wakeFront(now time.Duration, ino uint64) {
+// Changed follows each lock or unlock of a file. It has the requests at the head of the line tried again. Those further back are tried when their time is up.
+func (q *Queue[R]) Changed(now time.Duration, ino uint64) {
 	const front = 256
 	line := q.byFile[ino]
 	for i, p := range line[:min(len(line), front)] {
-		if p.ticket != nil && !isBehind(now, p.wants, line[:i]) {
-			q.wake(now, ino, p)
+		if p.kept && !isBehind(now, p.wants, line[:i]) {
+			q.wake(now, p)
 		}
 	}
 }
 
-func (q *Queue[R]) wake(now time.Duration, ino uint64, p *place[R]) {
-	q.ready = append(q.ready, woken[R]{p.request, p.ticket, ino, p.wants})
-	p.request, p.ticket, p.leftAt = *new(R), nil, now
+func (q *Queue[R]) wake(now time.Duration, p *place[R]) {
+	q.ready = append(q.ready, p.request)
+	p.request, p.kept, p.leftAt = *new(R), false, now
 }
 
 // Next returns a request whose wait may be over.
@@ -167,21 +149,21 @@ func (q *Queue[R]) Next(now time.Duration) (request R, ok bool) {
 	if len(q.ready) == 0 {
 		return request, false
 	}
-	request, q.ready[0], q.ready = q.ready[0].request, woken[R]{}, q.ready[1:]
+	request, q.ready[0], q.ready = q.ready[0], *new(R), q.ready[1:]
 	return request, true
 }
 
 func (q *Queue[R]) sweep(now time.Duration) {
 	for _, ino := range slices.Sorted(maps.Keys(q.byFile)) {
 		before := len(q.byFile[ino])
-		line := slices.DeleteFunc(q.byFile[ino], func(p *place[R]) bool { return p.ticket == nil && now-p.leftAt >= placeLasts })
+		line := slices.DeleteFunc(q.byFile[ino], func(p *place[R]) bool { return !p.kept && now-p.leftAt >= placeLasts })
 		q.store(ino, line)
 		if q.places -= before - len(line); len(line) < before {
-			q.wakeFront(now, ino)
+			q.Changed(now, ino)
 		}
 		for _, p := range line {
-			if p.ticket != nil && now >= p.ticket.until {
-				q.wake(now, ino, p)
+			if p.kept && now >= p.until {
+				q.wake(now, p)
 			}
 		}
 	}
@@ -194,14 +176,11 @@ func (q *Queue[R]) IsEmpty() bool { return q.places+len(q.ready) == 0 }
 func (q *Queue[R]) Abandon() (requests []R) {
 	for _, ino := range slices.Sorted(maps.Keys(q.byFile)) {
 		for _, p := range q.byFile[ino] {
-			if p.ticket != nil {
-				q.wake(0, ino, p)
+			if p.kept {
+				q.wake(0, p)
 			}
 		}
 	}
-	for _, w := range q.ready {
-		requests = append(requests, w.request)
-	}
-	*q = Queue[R]{}
+	requests, *q = q.ready, Queue[R]{}
 	return requests
 }

@@ -44,13 +44,13 @@ func (s *story) run(r *request) {
 		verdict = s.queue.Ask(s.now, r, &r.ticket, file, standing)
 	}
 	switch {
-	case verdict == Refuse && !s.left[r.session]:
+	case (verdict == Refuse || verdict == Summon) && !s.left[r.session]:
 		s.run(&request{session: r.session, kind: r.kind})
 	case verdict == Grant:
 		if err := locks.Set(s.keys, file, r.session, 0, l); errors.Is(err, wire.Locked) {
 			s.t.Fatalf("session %d was let through to a lock that is taken", r.session)
 		}
-		if s.queue.Changed(s.now, file, claim); !claim.IsUnlock() {
+		if s.queue.Changed(s.now, file); !claim.IsUnlock() {
 			s.granted = append(s.granted, r.session)
 		}
 	}
@@ -142,4 +142,14 @@ func TestARequestIsNotGrantedAfterItsOwnersUnlock(t *testing.T) {
 	s.ask(wire.Lock_UNLOCK, 2)
 	s.pass(2 * placeLasts)
 	s.expect(1)
+}
+
+func TestAWaiterWhoFreezesIsNotGivenTheLock(t *testing.T) {
+	s := newStory(t)
+	s.left[2] = true
+	s.ask(wire.Lock_EXCLUSIVE, 1, 2, 3)
+	s.ask(wire.Lock_UNLOCK, 1) // while the request is still kept
+	s.expect(1)
+	s.pass(placeLasts + sweepEvery)
+	s.expect(3)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// setLock is make for a lock or an unlock. A waiter that is let in by an unlock shares that unlock's record.
+// setLock is make for a lock or an unlock.
 // The rules run first, so only a request that they would grant to a free file takes a place in its queue.
 // A retry takes none, as it may have been granted already.
 func (c *change) setLock(tx kv.Txn, env namespace.Env) *wire.Reply {
@@ -20,14 +20,21 @@ func (c *change) setLock(tx kv.Txn, env namespace.Env) *wire.Reply {
 	if op.GetQueues() && !c.Retry && !claim.IsUnlock() {
 		standing, err := locks.StandingOf(tx, ino, claim)
 		if err == nil && (reply.Failure == nil || standing.IsBlocked() && errors.Is(reply.Failure.Err(), wire.Locked)) {
-			verdict := s.lockQueue.Ask(s.now(), &c.job, &c.ticket, ino, standing)
-			if c.waitUnless(verdict != lockqueue.Keep, forLock); verdict != lockqueue.Grant {
+			switch s.lockQueue.Ask(s.now(), &c.job, &c.ticket, ino, standing) {
+			case lockqueue.Grant:
+			case lockqueue.Summon:
+				c.needsNoCommit = true
+				return &wire.Reply{Failure: wire.FailureOf(wire.Locked), TurnHasCome: true}
+			case lockqueue.Keep:
+				c.waiting = forLock
+				fallthrough
+			case lockqueue.Refuse:
 				return &wire.Reply{Failure: wire.FailureOf(wire.Locked), LockEpoch: reply.LockEpoch}
 			}
 		}
 	}
 	if writes.MergeInto(tx); reply.Failure == nil {
-		s.lockQueue.Changed(s.now(), ino, claim)
+		s.lockQueue.Changed(s.now(), ino)
 	}
 	return reply
 }

@@ -2065,6 +2065,7 @@ type Reply struct {
 	Safe               bool           `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                     // for an open to write: a save of nothing would find every copy in place, at both sites
 	BeingWritten       bool           `protobuf:"varint,375,opt,name=being_written,json=beingWritten,proto3" json:"being_written,omitempty"` // for an open to read: another session has a live range lease on the file
 	Leased             *LeasedRanges  `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                  // for a change that names a range lease, if that is live
+	TurnHasCome        bool           `protobuf:"varint,220,opt,name=turn_has_come,json=turnHasCome,proto3" json:"turn_has_come,omitempty"`  // with Locked, for a SetLock that was kept: the lock is free, and others wait for it to ask again
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2454,6 +2455,13 @@ func (x *Reply) GetLeased() *LeasedRanges {
 		return x.Leased
 	}
 	return nil
+}
+
+func (x *Reply) GetTurnHasCome() bool {
+	if x != nil {
+		return x.TurnHasCome
+	}
+	return false
 }
 
 // Watching asks that the reply to a change say how it has left what it names.
@@ -6227,7 +6235,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xa8\x10\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xcd\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -6288,7 +6296,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fhold_granted\x18\x92\x02 \x01(\bR\vholdGranted\x12\x13\n" +
 	"\x04safe\x18\x93\x02 \x01(\bR\x04safe\x12$\n" +
 	"\rbeing_written\x18\xf7\x02 \x01(\bR\fbeingWritten\x12/\n" +
-	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"a\n" +
+	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leased\x12#\n" +
+	"\rturn_has_come\x18\xdc\x01 \x01(\bR\vturnHasComeJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"a\n" +
 	"\bWatching\x12\x16\n" +
 	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\bR\x05names\x12'\n" +

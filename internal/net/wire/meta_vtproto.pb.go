@@ -841,6 +841,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Safe = m.Safe
 	r.BeingWritten = m.BeingWritten
 	r.Leased = m.Leased.CloneVT()
+	r.TurnHasCome = m.TurnHasCome
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4223,6 +4224,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		}
 	}
 	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.TurnHasCome != that.TurnHasCome {
 		return false
 	}
 	if !this.Watched.EqualVT(that.Watched) {
@@ -8498,6 +8502,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xfa
+	}
+	if m.TurnHasCome {
+		i--
+		if m.TurnHasCome {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -13752,6 +13768,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TurnHasCome {
+		n += 3
 	}
 	if m.Watched != nil {
 		l = m.Watched.SizeVT()
@@ -20871,6 +20890,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnHasCome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnHasCome = bool(v != 0)
 		case 223:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)

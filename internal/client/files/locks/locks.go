@@ -26,6 +26,8 @@ const (
 	lockGrace = 2 * time.Second
 )
 
+var errTurnHasCome = wire.Errorf(wire.Locked, "the lock has come free, and must be asked for again")
+
 // A File is the opening of a file that a Holder belongs to.
 type File interface {
 	// Identify returns who opened the file, and what names it to a server.
@@ -151,7 +153,7 @@ func (h *Holder) takeLock(ctx context.Context, r Request, held *heldLock) error 
 	for pause := firstLockPoll; ; pause = min(2*pause, lastLockPoll) {
 		asked, upgrades := time.Now(), l.Flock && held != nil
 		err := h.tryLock(ctx, l, (r.Wait || r.Queues) && !upgrades)
-		if errors.Is(err, wire.Held) {
+		if errors.Is(err, wire.Held) || err == errTurnHasCome && r.Wait && ctx.Err() == nil {
 			continue // the holder has made way
 		}
 		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
@@ -269,6 +271,9 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock, queues bool) error {
 	t.mu.Unlock()
 	if errors.Is(err, wire.Held) {
 		return cmp.Or(h.router.MakeWay(ctx, h.lockRequest(epoch, l), reply), err)
+	}
+	if reply.GetTurnHasCome() {
+		return errTurnHasCome
 	}
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 )
 
 var requests = monitor.New.NewCounterVec(prometheus.CounterOpts{
-	Name: "twinfs_requests_total", Help: "Requests that this metadata server has answered.",
+	Name: "twinfs_requests_total", Help: "Requests that this metadata server has answered. A change that may have been made already is of the kind resent.",
 }, []string{"kind", "outcome"})
 
 // requestCounters are those of one kind of request, looked up in advance.
@@ -43,6 +43,9 @@ var countersByOp = func() map[reflect.Type]*requestCounters {
 // confirmations are the saves that change nothing, and only ask whether a file is still safe.
 var confirmations = &requestCounters{"confirm", monitor.ByOutcome(requests, "confirm")}
 
+// resent are the changes that their clients have sent before, with no answer. Each is made once, and so must not count twice.
+var resent = &requestCounters{"resent", monitor.ByOutcome(requests, "resent")}
+
 // discards describes the requests that delete part of the past for good, by their kinds.
 var discards = map[string]string{"trash_change": "discard from the trash", "version_change": "discard earlier versions", "snapshot_change": "delete a snapshot"}
 
@@ -52,7 +55,11 @@ func (c call) countAndAudit(failure *wire.Failure) {
 	if save := c.GetSave(); save != nil && len(save.Edits) == 0 && save.Change == nil {
 		t = confirmations
 	}
-	t.outcomes[outcome].Inc()
+	if c.Retry {
+		resent.outcomes[outcome].Inc()
+	} else {
+		t.outcomes[outcome].Inc()
+	}
 	if outcome == monitor.OK && wire.SaveIn(c.Request) != nil {
 		saveSeconds.Observe(time.Since(c.arrived).Seconds())
 	}

@@ -48,6 +48,7 @@ func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
 
 // A slow machine adds requests that are not changes, and are not counted. A close that comes a second
 // after the save asks whether that is still safe. A save is redirected to the stores if the journal lags.
+// And a client that hears nothing for a second sends its change again.
 var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|link|remove|rename|set_attr|set_xattr|save|set_lock)",outcome="(?:ok|declined|denied|full|failed)"\} (\S+)`)
 
 // changesAnswered counts the changes to files that the metadata servers have answered, with one

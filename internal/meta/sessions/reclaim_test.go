@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
@@ -71,6 +72,21 @@ func TestARemovedFileWaitsForAClientThatWasPausedBeforeItCouldReportIt(t *testin
 		r.wantHerFile(true)
 		r.pass(r.tuning.Grace+time.Second, func() { r.report(r.mallorys) })
 		r.wantHerFile(false)
+	})
+}
+
+func TestX4203AFileThatIsRemovedWhileOpenLeavesNoRoomToPassAQuota(t *testing.T) {
+	knownbug.Open(t, "X4203")
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		r.do(&wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: &wire.QuotaChange{Kind: wire.Quota_USER, Id: ada, MaxFiles: new(int64(1))}}})
+		next := &wire.Ref{Ino: wire.FirstIno(r.session) + 1}
+		r.do(&wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("next"), Ino: next.Ino}}})
+		r.do(&wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: next, Change: &wire.AttrChange{Uid: new(uint32(ada))}}}})
+		r.pass(2*time.Second, func() { r.report(r.hers) })
+		if has, err := quota.Load(r.keys.Get, quota.Subject{Kind: wire.Quota_USER, ID: ada}); err != nil || has.Files > has.MaxFiles {
+			t.Errorf("she has %d files of %d, and %d of them are deleted: %v", has.Files, has.MaxFiles, has.DeletedFiles, err)
+		}
 	})
 }
 

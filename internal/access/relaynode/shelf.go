@@ -1,7 +1,6 @@
 package relaynode
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"encoding/binary"
@@ -302,7 +301,13 @@ func (s *shelf) writeFile(key entryKey, block []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(bytes.Clone(block)) // a vfs.File may change what it is given
+	scratch := transport.NewBuffer(partBytes) // a vfs.File may change what it is given
+	defer scratch.Free()
+	for room := scratch.ReadOnlyData(); len(block) > 0 && err == nil; {
+		n := copy(room, block)
+		_, err = f.Write(room[:n])
+		block = block[n:]
+	}
 	return errors.Join(err, f.Close())
 }
 

@@ -26,10 +26,13 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 	block = make([]byte, 0, size)
 	err = c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
 		chunks, err := op.peer.blocks(req.Length).Fetch(op, req)
+		var chunk receivedChunk
+		defer chunk.release()
 		for block = block[:0]; err == nil && len(block) <= size; {
-			var chunk *wire.Chunk
-			chunk, err = chunks.Recv()
-			block = append(block, chunk.GetData()...)
+			chunk.into = block[len(block):size]
+			if err = chunks.RecvMsg(&chunk); err == nil {
+				block = append(block, chunk.Data...) // the bytes are in place already, unless they are few or too many
+			}
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err

@@ -96,6 +96,7 @@ type Client struct {
 	runs       [2]run       // at each site
 	lastUpload atomic.Int64 // its bytes
 	experience experience
+	firstHops  firstHops
 
 	growing, whole *limits.Pool
 

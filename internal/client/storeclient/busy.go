@@ -67,7 +67,7 @@ func (c *Client) uploadsAt(ctx context.Context, store *wire.StoreInfo) uint32 {
 		return math.MaxUint32
 	}
 	defer op.end()
-	reply, err := op.peer.quick.Ping(op, &wire.StorePing{})
+	reply, err := op.peer.timePing(op, op.peer.quick)
 	if op.outcome(err) != nil {
 		return math.MaxUint32
 	}

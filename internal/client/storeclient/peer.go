@@ -37,6 +37,7 @@ type peerKey struct {
 type peer struct {
 	client      *Client
 	name        string
+	site        int
 	far         bool
 	conns       []*grpc.ClientConn
 	quick, bulk wire.StoreClient
@@ -110,7 +111,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		return nil, wire.Errorf(wire.Invalid, "%s is at no known site", store.Name)
 	}
 	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
-	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
+	p := &peer{client: c, name: store.Name, site: int(store.Site), far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
 	p.firstAllowed.Store(sizes.FirstWindow)
 	dialer := func(class transport.Class) *transport.Dialer {
@@ -296,7 +297,7 @@ func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
 // ping has no deadline of its own. It ends when the store is given up, or when the
 // transport closes a silent connection.
 func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) {
-	reply, err := via.Ping(alive, &wire.StorePing{})
+	reply, err := p.timePing(alive, via)
 	refused := transport.FromHandler(err)
 	err = transport.FromError(err)
 	p.mu.Lock()
@@ -316,6 +317,19 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 		p.disowned, p.revived, p.mute = time.Now(), time.Time{}, false
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))
 	}
+}
+
+// isLocal reports whether the store is on this client's own network. A lab's centre only seems to be.
+func (p *peer) isLocal() bool { return p.pulse.IsNearby() && p.client.opts.Dialer.Place == "" }
+
+// timePing also learns how far the store's site is.
+func (p *peer) timePing(ctx context.Context, via wire.StoreClient) (*wire.StorePing, error) {
+	began := time.Now()
+	reply, err := via.Ping(ctx, &wire.StorePing{})
+	if err == nil && !p.isLocal() {
+		p.client.firstHops.noteTrip(p.site, time.Since(began))
+	}
+	return reply, err
 }
 
 // giveUpLocked fails every operation in progress.

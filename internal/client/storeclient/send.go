@@ -227,6 +227,7 @@ func (s *Stream) finish() (*wire.UploadReply, error) {
 			return reply, err
 		} else if reply.GetReceipt() != nil {
 			s.op.peer.client.experience.streams[s.to.GetSite()].Note(s.to.GetId(), time.Since(began))
+			s.op.peer.client.firstHops.noteWait(time.Since(began))
 			return reply, nil
 		}
 	}

@@ -35,7 +35,7 @@ func (c *Client) isCrowdedAfar(store *wire.StoreInfo) bool {
 	c.mu.Lock()
 	p := c.peers[peerKey{store.Id, store.Address}]
 	c.mu.Unlock()
-	if p == nil || p.pulse.IsNearby() && c.opts.Dialer.Place == "" {
+	if p == nil || p.isLocal() {
 		return false
 	}
 	at := p.readByCrowd.Load()

@@ -34,7 +34,7 @@ type Upload struct {
 	// TellPrimary has the stores send the primary the receipts too, at the first attempt.
 	TellPrimary bool
 	// OtherSiteFirst starts the blob at the site that the client does not prefer, unless the blob seems large.
-	// Large ones keep to the preference, so that centres load both directions of the link.
+	// Large ones keep to the preference, so that centres load both directions of the link. Queues overrule both: see firsthop.go.
 	OtherSiteFirst bool
 	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
 	// is then sent until it is final, so its writer must not wait for that to begin.
@@ -108,6 +108,7 @@ type uploader struct {
 	full     [2][]uint32     // at each site, the stores that had no room
 	earlier  []uint32        // the stores with a copy that took no part in the last attempt
 	cutOff   wire.Sites      // the client's, as of this attempt
+	turnedTo wire.Sites      // where it begins, if that was chosen to share the load
 	ignored  bool            // the last store that was sent the bytes fell silent
 	declines int             // by first stores
 }
@@ -119,6 +120,7 @@ func (u *uploader) run(ctx context.Context) error {
 	if err := u.awaitSource(ctx, SmallBlob); err != nil {
 		return err
 	}
+	defer u.shareFirstHop()()
 	left, atFirst := patience{limit: u.client.opts.Patience}, len(u.receipts)
 	for {
 		began, had := time.Now(), len(u.receipts)
@@ -211,8 +213,8 @@ func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
 			machines.Add(int(s.Site), s.Machine())
 		}
 	}
-	first := u.client.site
-	if u.OtherSiteFirst && !u.seemsLarge() {
+	first := u.usualSite()
+	if u.turnedTo.Has(1 - first) {
 		first = 1 - first
 	}
 	if u.cutOff.Has(first) {
@@ -251,7 +253,7 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if missing[0] == c.site && !u.cutOff.Has(c.site) && u.seemsLarge() {
+	if at := missing[0]; (at == c.site || u.turnedTo.Has(at)) && !u.cutOff.Has(at) && u.seemsLarge() {
 		first = leastBusy(ctx, u.rivals(l, first), c.uploadsAt)
 	}
 	ctx, cancel := c.whileRequired(ctx, missing[0])

@@ -94,8 +94,9 @@ type watchedJournal struct {
 
 // Append implements replication.Journal.
 func (j watchedJournal) Append(records []*wire.Record) {
+	endedIn, _ := j.Last()
 	j.DB.Append(records)
-	j.trail.Note(records)
+	j.trail.Note(endedIn, records)
 }
 
 // DiskStalled implements replication.Journal.

@@ -56,6 +56,7 @@ type world struct {
 	env        namespace.Env
 	table      *leases.Table[*change]
 	trail      *leases.Trail
+	lastEpoch  uint64 // of the last record
 	clients    []*client
 	inodes     []*wire.Ref // all that there have been
 	dirs       []*wire.Ref
@@ -141,7 +142,8 @@ func (w *world) elect() {
 func (w *world) commit(touched []uint64) {
 	at := &w.env.Committed
 	at.Seq++
-	w.trail.Note([]*wire.Record{{Epoch: at.Epoch, Seq: at.Seq, Touched: &wire.Touched{Boot: 1, Subjects: touched}}})
+	w.trail.Note(w.lastEpoch, []*wire.Record{{Epoch: at.Epoch, Seq: at.Seq, Touched: &wire.Touched{Boot: 1, Subjects: touched}}})
+	w.lastEpoch = at.Epoch
 }
 
 func (w *world) step() {

@@ -36,10 +36,13 @@ func keyOf(s wire.Subject) (key [8]byte) {
 	return key
 }
 
-// Note is told of all that is appended to the journal.
-func (t *Trail) Note(records []*wire.Record) {
+// Note is told of all that is appended to the journal, and of the epoch in which that ended before.
+func (t *Trail) Note(endedIn uint64, records []*wire.Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.last().GetEpoch() != endedIn { // another server's state has replaced the journal, and may end at the very same number
+		t.reigns = nil
+	}
 	for _, r := range records {
 		last := t.last()
 		if r.GetTouched() == nil || last == nil || r.GetSeq() != last.GetSeq()+1 { // the journal may have been cut or replaced

@@ -29,7 +29,7 @@ func TestCallbacksAreGrantedAgainOnlyAlongAnUnbrokenTrail(t *testing.T) {
 		"the present epoch":          {whole, &wire.Heard{Epoch: 3, Boot: 103, Seq: 8}, false},
 	} {
 		trail := NewTrail()
-		trail.Note(c.records)
+		trail.Note(0, c.records)
 		table := New[int](0, Config{Epoch: 3, First: 8, Trail: trail})
 		h := table.Join("ada", true, func() {})
 		on := &wire.Dependencies{AsOf: &wire.Position{Epoch: 1, Seq: 5}, Subjects: []uint64{uint64(quiet), uint64(changed), uint64(wire.HoldSubject(9))}}
@@ -37,6 +37,21 @@ func TestCallbacksAreGrantedAgainOnlyAlongAnUnbrokenTrail(t *testing.T) {
 		verdict := table.Outbox(h).GetVerdicts()[0]
 		if _, granted := h.subjects[quiet]; verdict.GetChecked() != c.checked || granted != c.checked || len(h.subjects) > 1 {
 			t.Errorf("after %s the verdict is %v", name, verdict)
+		}
+	}
+}
+
+// A deposed primary's last record was never committed. It fetches a state that has another record 6, whose subjects it is never told.
+func TestX4882AFetchedStateBreaksTheTrailWhereverItEnds(t *testing.T) {
+	record := func(epoch, seq uint64) *wire.Record {
+		return &wire.Record{Epoch: epoch, Seq: seq, Touched: &wire.Touched{Boot: 100 + epoch}}
+	}
+	for endedIn, want := range map[uint64]bool{1: true, 2: false} {
+		trail := NewTrail()
+		trail.Note(0, []*wire.Record{record(1, 5), record(1, 6)})
+		trail.Note(endedIn, []*wire.Record{record(2, 7), record(3, 8)})
+		if got := trail.spans(&wire.Heard{Epoch: 1, Boot: 101, Seq: 5}, 8); got != want {
+			t.Errorf("if record 6 is of epoch %d, the trail spans it: %v", endedIn, got)
 		}
 	}
 }

@@ -110,3 +110,14 @@ func TestAllOfAnImmutableTreeOrASnapshotIsReadOnceItIsEntered(t *testing.T) {
 	g.Run("immutable", "off", "/d/entered")
 	must(t, wantLatelyRead(here+"/entered/b", true))
 }
+
+func TestX4881ACopyByTheStoresIsAReadOfItsSource(t *testing.T) {
+	gridtest.Long(t)
+	g := start(t)
+	dir := g.Mount(gridtest.North) + "/d"
+	makeOld(t, dir, "cold")
+	must(t, os.WriteFile(dir+"/long", gridtest.Noise(5<<20), 0o644))
+	must(t, os.Chtimes(dir+"/long", time.Now().Add(-hundredDays), time.Now().Add(-hundredDays)))
+	g.Run("cp", "twinfs:/d/long", "twinfs:/copy")
+	eventuallyFinds(t, g, "/d/cold\n", "-atime", "+30")
+}

@@ -34,9 +34,9 @@ func (h *writer) CopyFrom(ctx context.Context, from *Handle, off, length int64) 
 		return nil
 	}
 	v.mu.Lock()
-	t, refusal := v.target(h), h.refusal()
+	t, declined := v.target(h), h.refusal() != nil || h.isShortOfBuffers()
 	v.mu.Unlock()
-	if refusal != nil {
+	if declined {
 		return nil
 	}
 	buf, err := e.buffers.Copy(ctx, t, &storeclient.Copied{Size: size, References: func(ctx context.Context) (all []*wire.Reference) {
@@ -52,7 +52,15 @@ func (h *writer) CopyFrom(ctx context.Context, from *Handle, off, length int64) 
 		e.log.Debug("the stores did not make a copy", "error", err)
 		return nil
 	}
+	from.noteRead()
 	return &Copy{Length: size, to: h, buffer: buf}
+}
+
+// isShortOfBuffers reports whether the handle must keep the rest of one save's buffers for written bytes.
+// Those fill each one, whereas a copy takes one however short it is. The caller holds vnode.mu.
+func (h *writer) isShortOfBuffers() bool {
+	d := h.vnode.open
+	return d != nil && !h.savesUnasked() && len(d.buffers) >= h.vnode.engine.limits.buffers/4
 }
 
 // storedRun returns the pieces from an offset on, up to the first hole or the first byte that is not on the stores.

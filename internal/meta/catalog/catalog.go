@@ -132,6 +132,7 @@ type txnContext struct {
 	tx kv.Txn // nil if the call only reads
 	// shares says that the call changes no store, and so may use those that other calls have decoded (kv.Find).
 	shares      bool
+	excuse      kv.Excuse // for those; it may be nil
 	firstStores [2]*Store
 	stores      map[uint32]*Store // the rest
 	sums        *totals           // nil unless the call has used them

@@ -19,8 +19,11 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return nil
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
-	s.numberedLater = kv.IsSpeculative(tx) && c.Generation == 0 && len(uploads) == 1 && env.KeepAs == 0 && env.Sites == wire.BothSites && env.Parted == 0
 	s.shares = c.Generation == 0
+	if kv.IsSpeculative(tx) && c.Generation == 0 && len(uploads) == 1 && env.KeepAs == 0 {
+		// The file's marks depend on whether its record comes before a site's absence.
+		s.numberedLater, s.excuse = env.Record >= env.Parted, (*onlyUpload)(uploads[0])
+	}
 	var replaced []byte
 	if env.KeepAs != 0 {
 		replaced = s.asVersion()
@@ -393,6 +396,27 @@ func (r *renumbering) run(tx kv.Txn) error {
 		tx.Put(key, next)
 	}
 	return nil
+}
+
+// An onlyUpload is that of a file's first save. It is the kv.Excuse for the rows of its stores, which are written
+// all the time under load: as free space falls, and as the comparison of new copies moves on, a grace period behind the saves.
+type onlyUpload wire.Upload
+
+// Holds implements kv.Excuse.
+func (u *onlyUpload) Holds(found any, present kv.Reader) bool {
+	was := found.(*Store)
+	now := reading(present).loadStore(was.ID)
+	if now == nil || now.InDoubt() != was.InDoubt() {
+		return false
+	}
+	for _, r := range u.Receipts {
+		if c := r.GetCopy(); c.GetStore() == was.ID && c.GetSerial() > now.Compared != (c.GetSerial() > was.Compared) {
+			return false
+		}
+	}
+	now.Compared, now.revision, now.Room, now.machine = was.Compared, was.revision, was.Room, was.machine
+	now.SlowWrites, now.SlowReads = was.SlowWrites, was.SlowReads
+	return *now == *was
 }
 
 // errInTurn reaches no client, since a change that fails ahead of its turn is run again.

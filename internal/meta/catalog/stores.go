@@ -163,7 +163,7 @@ func (k *txnContext) store(id uint32) (s *Store) {
 func (k *txnContext) loadStore(id uint32) (s *Store) {
 	if k.shares {
 		fits := func(s *Store) bool { return s.ID == id }
-		s, _ = kv.Find(k.r, kv.NameOf('S', uint64(id), 0, 0), fits, func(r kv.Reader) *Store { return sharedStore(r, id) })
+		s, _ = kv.FindExcused(k.r, kv.NameOf('S', uint64(id), 0, 0), k.excuse, fits, func(r kv.Reader) *Store { return sharedStore(r, id) })
 	}
 	if s == nil && !k.load(storeKey(id), func(d *decoder) { s = d.store() }) {
 		return nil

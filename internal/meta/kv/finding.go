@@ -16,6 +16,9 @@ import (
 //  4. In their turns that must still be so.
 //
 // A finding therefore says just what the keys would. See journal/466-moulds.md.
+//
+// Some keys are written often, in parts that few transactions look at. Each such write would have most of the queue run again.
+// So a rule may give an Excuse, which step 4 then asks. See journal/620-runs-ahead-that-stand.md.
 
 const (
 	// findingsRoom bounds their memory. When it is full they are all forgotten, and those in use are found again.
@@ -40,6 +43,18 @@ type finding struct {
 	size  int
 }
 
+// An Excuse knows what one transaction has taken from a finding.
+type Excuse interface {
+	// Holds reports whether the transaction would do just the same, if it had the present keys in place of what was found.
+	Holds(found any, present Reader) bool
+}
+
+// A use is a speculation's reliance on a finding. Its excuse may be nil.
+type use struct {
+	*finding
+	excuse Excuse
+}
+
 // The states of a finding, in order.
 const (
 	isNew = iota
@@ -62,6 +77,11 @@ func NameOf(kind byte, a, b, c uint64) Hash {
 // Names may collide, so fits says whether an earlier result is for the same question. work must not scan. A transaction
 // that writes any key which work has read cannot be run ahead.
 func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) (_ *T, earlier bool) {
+	return FindExcused(r, name, nil, fits, work)
+}
+
+// FindExcused is Find for a speculation that may stand even if the keys are written before its turn.
+func FindExcused[T any](r Reader, name Hash, excuse Excuse, fits func(*T) bool, work func(Reader) *T) (_ *T, earlier bool) {
 	draft := draftOf(r)
 	if draft == nil || draft.speculation == nil {
 		return nil, false
@@ -69,7 +89,7 @@ func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) 
 	s := draft.speculation
 	if f := s.known.standing(name, s.asOf); f != nil {
 		if value, ok := f.value.(*T); ok && fits(value) {
-			s.findings = append(s.findings, f)
+			s.findings = append(s.findings, use{f, excuse})
 			return value, true
 		}
 	}
@@ -77,7 +97,7 @@ func Find[T any](r Reader, name Hash, fits func(*T) bool, work func(Reader) *T) 
 	value := work(search)
 	if value != nil {
 		search.value = value
-		s.findings = append(s.findings, search.finding)
+		s.findings = append(s.findings, use{search.finding, excuse})
 	}
 	return value, false
 }
@@ -148,16 +168,18 @@ func (w *Written) forgetFindings() {
 	k.byKey, k.size = nil, 0
 }
 
-// vouchFor reports whether a speculation's findings are true in its turn, and keeps the new ones that are.
+// vouchFor reports whether a speculation's findings are true or excused in its turn, and keeps the new ones that are true.
 // One that has ended may only have been forgotten, so the table has the last word.
-func (w *Written) vouchFor(s *Speculation) bool {
+func (w *Written) vouchFor(s *Speculation, present Reader) bool {
 	for _, f := range s.findings {
 		switch state := f.state.Load(); {
 		case state == isKept:
 		case w.AnySince(s.asOf, f.reads):
-			return false
+			if f.excuse == nil || !f.excuse.Holds(f.value, present) {
+				return false
+			}
 		case state == isNew:
-			w.keep(f)
+			w.keep(f.finding)
 		}
 	}
 	return true

@@ -95,7 +95,7 @@ type Speculation struct {
 	lines *prefetch.List // that its turn will touch; it may be nil
 
 	known    *Findings
-	findings []*finding // that it has used
+	findings []use
 
 	differences []difference
 	theirReads  []Hash
@@ -103,7 +103,7 @@ type Speculation struct {
 
 	room struct { // for a small save, which then needs no further allocation
 		reads       [16]Hash
-		findings    [5]*finding
+		findings    [5]use
 		differences [6]difference
 		theirReads  [12]Hash
 		theirWrites [8]write
@@ -279,7 +279,7 @@ func (t *Settlement) Settle(s *Speculation, present Reader, record uint64, writt
 	t.Restart(present)
 	t.record = record
 	renumbered := record != s.asOf+1
-	if !written.vouchFor(s) || s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
+	if !written.vouchFor(s, present) || s.usesRecord && renumbered || written.AnySince(s.asOf, s.reads) {
 		return false
 	}
 	for _, w := range s.draft.writes {

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/twinfs/twinfs/internal/meta/admission"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -104,4 +108,82 @@ func TestX1881ASmallChangeKeepsNoLargeResultWhileItWaits(t *testing.T) {
 	}
 	r.sequence()
 	r.must(s.replies[s.last].Failure.Err())
+}
+
+// stands reports whether a save's run ahead is used in its turn, in which case it is checked against a run in that turn.
+func (s *stream) stands(id uint64) bool {
+	CheckRunsAhead.Store(true)
+	defer CheckRunsAhead.Store(false)
+	before := stoodSoFar()
+	s.rig.sequence()
+	return s.replies[id] != nil && stoodSoFar() > before
+}
+
+func TestARunAheadOutlastsOnlyWhatItsSaveDoesNotSeeOfAStore(t *testing.T) {
+	change := func(do func(kv.Txn, uint32) (*catalog.Store, error)) func(*rig, *wire.Copy) {
+		return func(r *rig, c *wire.Copy) {
+			r.update(func(tx kv.Txn) error { _, err := do(tx, c.Store); return err })
+		}
+	}
+	for name, c := range map[string]struct {
+		meanwhile     func(*rig, *wire.Copy)
+		stands, saves bool
+	}{
+		"older copies are compared": {func(r *rig, c *wire.Copy) { r.compare(c.Store, c.Serial-1) }, true, true},
+		"its copy is found missing": {func(r *rig, c *wire.Copy) { r.compare(c.Store, c.Serial) }, false, false},
+		"its space falls": {change(func(tx kv.Txn, id uint32) (*catalog.Store, error) {
+			return catalog.Heard(tx, id, 1, catalog.Room{Capacity: 9, Free: 1, Full: true})
+		}), true, true},
+		"it is down":    {change(catalog.MarkDown), false, false},
+		"it is drained": {change(catalog.Drain), false, true},
+		"it restarts": {change(func(tx kv.Txn, _ uint32) (*catalog.Store, error) {
+			return catalog.Register(tx, "north", 0, &wire.RegisterStore{Boot: 2, Address: "north:1"})
+		}), false, false},
+	} {
+		for _, warm := range []bool{false, true} {
+			r := newRig(t)
+			s := r.connect()
+			dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+			if warm {
+				s.do(s.saveOf(dir, false))
+			}
+			save := s.saveOf(dir, false)
+			id := s.sendAhead(save)
+			c.meanwhile(r, save.GetCreate().Save.Uploads[0].Receipts[0].Copy)
+			wantSaved := c.saves && (warm || name != "it is drained") // an empty store takes no more
+			if stood, failure := s.stands(id), s.replies[id].Failure; stood != c.stands || (failure == nil) != wantSaved {
+				t.Errorf("%s, after an earlier save: %v. The run ahead stood: %v, and the save's failure is %v", name, warm, stood, failure)
+			}
+		}
+	}
+}
+
+func TestSingleSiteSavesAreRunAhead(t *testing.T) {
+	for _, inline := range []bool{false, true} {
+		r := newRig(t)
+		s := r.connect()
+		dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+		r.dropSouth()
+		s.do(s.saveOf(dir, inline)) // an absence's first inline save notes that
+		const saves = 3
+		for range saves {
+			s.sendAhead(s.saveOf(dir, inline))
+		}
+		r.compare(r.stores[0].ID, r.stores[0].Began()) // so that they have guessed the wrong record
+		before := stoodSoFar()
+		if s.stands(s.last); stoodSoFar() != before+saves {
+			t.Errorf("inline: %v. Only %v runs ahead stood", inline, stoodSoFar()-before)
+		}
+		for id := s.last - saves; id <= s.last; id++ {
+			if reply := s.replies[id]; reply.Failure != nil || wire.Sites(reply.Layout.GetSites()) != wire.SiteSet(0) {
+				t.Errorf("inline: %v. A save gave %v", inline, reply)
+			}
+		}
+	}
+}
+
+func stoodSoFar() float64 {
+	var m dto.Metric
+	_ = runsStood.Write(&m) // a counter's cannot fail
+	return m.Counter.GetValue()
 }

@@ -25,6 +25,8 @@ import (
 //	project  it is in a project with quotas, a trash, versions and a snapshot, under a centre's credential
 //	inline   the contents are in the records
 //	in turn  nothing is run ahead, as under a light load
+//	alone    the other site has been dropped
+//	compared a store's inventory is recorded while each 768 saves wait for their turns
 //	shared   each directory has a writer on every mount; otherwise it has one, whose mount holds it
 type batchJob struct {
 	*crowd
@@ -63,6 +65,9 @@ func newBatchJob(r *rig, kind string, mounts, writers int) *batchJob {
 	}
 	if j.is("project") {
 		j.snapshot("before")
+	}
+	if j.is("alone") {
+		r.dropSouth()
 	}
 	if j.streams = mounted; !j.is("shared") {
 		j.takeHolds()
@@ -194,7 +199,7 @@ func BenchmarkASave(b *testing.B) {
 	procs.LeaveRoom(procs.MetaRoom)
 	procs.PaceCollector()
 	procs.PreferHugePages(cacheBytes)
-	for _, kind := range []string{"held", "held,project", "held,inline", "held,project,inline", "shared", "held,in turn", "held,project,in turn"} {
+	for _, kind := range []string{"held", "held,project", "held,inline", "held,project,inline", "held,alone", "held,alone,inline", "held,compared", "shared", "held,in turn", "held,project,in turn"} {
 		b.Run(kind, func(b *testing.B) {
 			database, err := metadb.Open(vfs.Default, b.TempDir(), metadb.Options{CacheBytes: cacheBytes, JournalBytes: 256 << 20})
 			if err != nil {
@@ -224,7 +229,9 @@ func timeSaves(b *testing.B, j *batchJob) {
 				if j.is("in turn") {
 					j.ahead.changes = nil
 				}
-				j.ahead.drain(j.runAhead)
+				if j.ahead.drain(j.runAhead); j.is("compared") {
+					j.compare(j.stores[0].ID, j.stores[0].Began()|(j.serials[0]-uint64(len(j.dirs))))
+				}
 			})
 			sequencer.run(func() { batches = j.number() })
 			beside.run(func() { j.confirm(batches) })

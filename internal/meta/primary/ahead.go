@@ -19,7 +19,7 @@ import (
 // While the sequencer is busy, other goroutines run the jobs in its queue ahead of their turns, each on a
 // snapshot. The queue alone decides the order. In a job's turn, the sequencer checks that the run ahead read
 // nothing which has been written since, and then only adds the run's differences to the counters (kv.Speculation).
-// A job is run in its turn if its run ahead has failed, is out of date, or has not begun.
+// A job is run in its turn if its run ahead has failed, is out of date, or has not ended.
 // A creation's run ahead reuses what earlier ones found out about its directory (namespace/mould.go).
 //
 // A change keeps the time of its run ahead. That is later than the time of every change which it could
@@ -48,10 +48,61 @@ const (
 	writtenBits = 18
 )
 
+// A race is between a job's run ahead and its turn. The sequencer never sleeps for a run ahead: a processor
+// that is taken from that goroutine, by Go, the kernel or a host, would be taken from every change in the grid.
+type race struct{ state atomic.Uint32 }
+
+const (
+	raceOpen = iota
+	raceRunning
+	raceWon // by the run ahead, whose result is then the sequencer's
+	raceLost
+)
+
+// earliness is what the sequencer has of a job from before its turn.
+type earliness uint8
+
+const (
+	beforeTurn earliness = iota
+	ranAhead
+	turnCameFirst // and its run ahead, if any, may still be writing its result
+	spent
+)
+
+// endTries take about as long as a run ahead.
+const endTries = 1 << 16
+
+// run calls do, unless the turn has come.
+func (r *race) run(do func()) {
+	if r.state.CompareAndSwap(raceOpen, raceRunning) {
+		do()
+		r.state.CompareAndSwap(raceRunning, raceWon)
+	}
+}
+
+// end is the turn's coming.
+func (r *race) end() earliness {
+	for tries := 0; tries < endTries && r.state.Load() == raceRunning; tries++ {
+	}
+	switch r.state.Swap(raceLost) {
+	case raceWon:
+		return ranAhead
+	case raceRunning:
+		runsOvertaken.Inc()
+	}
+	return turnCameFirst
+}
+
 // A runAhead is the result of a job's run on a snapshot. The zero value is none.
 type runAhead struct {
 	speculation *kv.Speculation
 	env         namespace.Env
+}
+
+// proposed is a client's change as it was run ahead.
+type proposed struct {
+	runAhead
+	proposal namespace.Proposal
 }
 
 // runAhead may be called by any goroutine. do reports whether the transaction succeeded.
@@ -143,12 +194,12 @@ func (p *Primary) runAhead(changes []*change) {
 	defer view.Close()
 	view.ExpectCreations()
 	for _, c := range changes {
-		c.claimed.Do(func() { c.runOn(view) })
+		c.race.run(func() { c.runOn(view) })
 	}
 }
 
 // isWorthRunningAhead reports whether the sequencer is busy, and the change is cheap.
-// The sequencer waits for a run ahead that has begun, and charges no rest for that.
+// Nobody is charged a rest for a run ahead.
 func (c *change) isWorthRunningAhead() bool {
 	return (c.primary.sequencer.jobs.Len() >= busyQueue || CheckRunsAhead.Load()) && c.isCheap()
 }
@@ -161,12 +212,11 @@ func (c *change) isCheap() bool {
 }
 
 // castInTurn is for a creation whose turn has come first. Only a speculation can use a mould, and even with its settling that is the quicker way.
-func (c *change) castInTurn(env namespace.Env) {
-	s := c.primary.sequencer
-	c.ahead = runAhead{env: env}
-	c.ahead.speculation = kv.Speculate(s.view, s.view.Seq(), &s.written.Findings, func(tx kv.Txn) bool {
-		c.proposal = namespace.Propose(tx, env, c.Request)
-		return c.proposal.Reply.Failure == nil
+func (s *sequencer) castInTurn(env namespace.Env, req *wire.Request) {
+	s.cast.env = env
+	s.cast.speculation = kv.Speculate(s.view, s.view.Seq(), &s.written.Findings, func(tx kv.Txn) bool {
+		s.cast.proposal = namespace.Propose(tx, env, req)
+		return s.cast.proposal.Reply.Failure == nil
 	})
 }
 
@@ -190,7 +240,7 @@ func (c *change) runOn(view *metadb.View) {
 		case a.speculation.Size()+proposal.Reply.SizeVT() > maxKept+2*inlineBytes(c.save):
 			c.From.aheadFrom.Store(int64(p.clocks.Now() + restAfterWaste))
 		default:
-			c.ahead, c.proposal = a, proposal
+			c.ahead = proposed{a, proposal}
 			c.foresee()
 		}
 		return nil
@@ -207,31 +257,37 @@ func (c *change) foresee() {
 	for _, u := range c.save.GetUploads() {
 		prefetch.Add(c.lines, u)
 	}
-	c.primary.sequencer.overtaken.foresee(c.lines, c.proposal.Foresee(c.lines))
+	c.primary.sequencer.overtaken.foresee(c.lines, c.ahead.proposal.Foresee(c.lines))
 	c.lines.Ready()
 }
 
 // make is the change's turn.
 func (c *change) make(tx kv.Txn, env namespace.Env) *wire.Reply {
-	p := c.primary
-	if env.NoInline && inlineBytes(c.save) > 0 {
-		c.ahead.speculation = nil
-	}
-	return p.rules.Contain(env.Peer, func() *wire.Reply {
-		if c.turnCameFirst && c.isCheap() && namespace.FitsAMould(&env.Peer, c.Request) {
-			c.castInTurn(env)
+	s, early := c.primary.sequencer, c.early
+	c.early = spent
+	return s.rules.Contain(env.Peer, func() *wire.Reply {
+		var a *proposed
+		var writes *kv.Draft
+		switch {
+		case env.NoInline && inlineBytes(c.save) > 0:
+		case early == ranAhead:
+			a = &c.ahead
+		case early == turnCameFirst && c.isCheap() && namespace.FitsAMould(&env.Peer, c.Request):
+			s.castInTurn(env, c.Request)
+			a = &s.cast
 		}
-		c.turnCameFirst = false
-		writes := p.sequencer.settle(&c.ahead, tx, env)
+		if a != nil {
+			writes = s.settle(&a.runAhead, tx, env)
+		}
 		if writes == nil {
 			return namespace.Change(tx, env, c.Request)
 		}
 		if CheckRunsAhead.Load() {
-			c.ahead.check(writes, tx, env, func(tx kv.Txn, env namespace.Env) bool {
+			a.check(writes, tx, env, func(tx kv.Txn, env namespace.Env) bool {
 				inTurn := namespace.Propose(tx, env, c.Request)
-				return inTurn.Equal(&c.proposal)
+				return inTurn.Equal(&a.proposal)
 			})
 		}
-		return c.proposal.Make(tx, writes, env, c.Request)
+		return a.proposal.Make(tx, writes, env, c.Request)
 	})
 }

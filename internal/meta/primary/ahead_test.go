@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ func (s *stream) sendAhead(req *wire.Request) (id uint64) {
 	CheckRunsAhead.Store(false)
 	c := s.rig.ahead.changes[0]
 	if s.rig.ahead.drain(s.rig.runAhead); c.ahead.speculation == nil {
-		s.rig.Fatalf("ahead of its turn, %v gave %v", req, c.proposal.Reply)
+		s.rig.Fatalf("ahead of its turn, %v gave %v", req, c.ahead.proposal.Reply)
 	}
 	return id
 }
@@ -103,7 +104,7 @@ func TestX1881ASmallChangeKeepsNoLargeResultWhileItWaits(t *testing.T) {
 		s.send(set("user.small", 1)) // which rewrites the large one too
 	}
 	c := r.ahead.changes[0]
-	if r.ahead.drain(r.runAhead); c.ahead.speculation != nil || c.proposal.Reply != nil {
+	if r.ahead.drain(r.runAhead); c.ahead.speculation != nil || c.ahead.proposal.Reply != nil {
 		t.Error("the result is kept")
 	}
 	r.sequence()
@@ -186,4 +187,35 @@ func stoodSoFar() float64 {
 	var m dto.Metric
 	_ = runsStood.Write(&m) // a counter's cannot fail
 	return m.Counter.GetValue()
+}
+
+func TestTheSequencerDoesNotWaitForARunAhead(t *testing.T) {
+	r := newRig(t)
+	s := r.connect()
+	dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+	for _, stopsFirst := range []bool{true, false} {
+		CheckRunsAhead.Store(true)
+		id := s.send(s.saveOf(dir, false))
+		CheckRunsAhead.Store(false)
+		c, view := r.ahead.changes[0], r.database.View(metadb.Latest)
+		r.ahead.changes = nil
+		var worker sync.WaitGroup
+		begun, answered := make(chan struct{}), make(chan struct{})
+		worker.Go(func() {
+			c.race.run(func() {
+				if close(begun); stopsFirst {
+					<-answered
+				}
+				c.runOn(view) // or else beside its turn, for the race detector
+				<-answered
+			})
+		})
+		<-begun
+		r.sequence()
+		close(answered)
+		worker.Wait()
+		if r.must(view.Close()); !s.replies[id].GetCreated() {
+			t.Errorf("the save gave %v", s.replies[id])
+		}
+	}
 }

@@ -25,9 +25,10 @@ var (
 		Name: "twinfs_sequencer_busy_seconds_total", Help: "Time spent making records. The primary is at its limit when this grows by one each second.",
 	})
 	runsAhead = monitor.New.NewCounterVec(prometheus.CounterOpts{
-		Name: "twinfs_runs_ahead_total", Help: "Changes that succeeded on a snapshot, ahead of their turns, by whether they had to be run again.",
+		Name: "twinfs_runs_ahead_total", Help: "Changes that were run on a snapshot, ahead of their turns, by whether that run stood, was out of date, or had not ended.",
 	}, []string{"outcome"})
 	runsStood, runsRepeated    = runsAhead.WithLabelValues("stood"), runsAhead.WithLabelValues("repeated")
+	runsOvertaken              = runsAhead.WithLabelValues("overtaken")
 	receiptsCame, receiptsLate = receiptWaits.WithLabelValues("ok"), receiptWaits.WithLabelValues("late")
 )
 

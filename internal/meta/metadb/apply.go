@@ -76,13 +76,8 @@ func (a *applier) apply(records []*wire.Record) error {
 	// A batch that has no index fails only when it is committed.
 	batch := a.db.NewBatchWithSize(net.settle() + 256)
 	defer batch.Close()
-	var lastRun runName
-	names := enrolment{rosters: &h.rosters}
+	names, numbers := enrolment{rosters: &h.rosters}, tenancy{rows: h.rows, at: p}
 	net.each(func(key, value []byte) {
-		if run := runOf(key); run.size > 0 && run != lastRun {
-			lastRun = run
-			h.rows.apply(run.key(), nil, p)
-		}
 		if !kv.IsSeldomRead(key) {
 			h.rows.apply(key, value, p)
 		}
@@ -91,9 +86,11 @@ func (a *applier) apply(records []*wire.Record) error {
 			a.deleted.Add(1)
 		} else {
 			names.add(key)
+			numbers.add(key)
 			_ = batch.Set(key, value, nil)
 		}
 	})
+	numbers.flush()
 	_ = batch.Set(positionKey, p.encode(), nil)
 	if begun[len(begun)-1].Seq > old.seq {
 		_ = batch.Set(epochsKey, begun.encode(), nil)

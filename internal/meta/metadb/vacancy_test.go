@@ -34,6 +34,23 @@ func TestOneLookShowsThatTheNextNumbersAreUnused(t *testing.T) {
 	}
 }
 
+func TestAVacancyOutlastsKeysThatComeOutOfOrder(t *testing.T) {
+	l := openDatabase(t, vfs.NewMem(), Options{})
+	older := l.View(Latest)
+	defer older.Close()
+	older.Get([]byte(inodeKey(1, 8)))
+	applyNow(t, l, []byte(inodeKey(1, 9)), []byte("file"))
+	newer := l.View(Latest)
+	defer newer.Close()
+	for _, v := range []*View{older, newer} {
+		for key, want := range map[string]bool{inodeKey(1, 7): true, inodeKey(1, 9): false, inodeKey(1, 10): true} {
+			if vacant, _ := v.isVacant([]byte(key)); vacant != want {
+				t.Errorf("after record %d, %q is known to be vacant: %v", v.Seq(), key, vacant)
+			}
+		}
+	}
+}
+
 func TestAVacancyDoesNotHideWhatAnOlderViewHas(t *testing.T) {
 	l := openDatabase(t, vfs.NewMem(), Options{})
 	applyNow(t, l, []byte(inodeKey(1, 7)), []byte("file"))

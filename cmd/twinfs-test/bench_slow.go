@@ -30,6 +30,7 @@ the second job starts, and stay so until every byte of it has been read back.`,
 	nodes := flags.StringSlice("nodes", nil, "the `servers` to slow")
 	kill := flags.Bool("kill", false, "kill them instead, and start them again afterwards")
 	flags.DurationVar(&s.After, "after", 0, "wait so long before the second job")
+	flags.BoolVar(&s.ForReads, "for-reads", false, "slow them only once the second job's files have been saved")
 	flags.BoolVar(&s.Own, "own", false, "make and fill each directory through one mount only")
 	flags.Float64Var(&s.Rate, "rate", 100, "files that fall due a second")
 	flags.DurationVar(&s.Limit, "limit", 20*time.Second, "for how long they do")

@@ -29,6 +29,7 @@ type load struct {
 type save struct {
 	n        int
 	from, to time.Time
+	read     time.Duration // what reading it back took
 }
 
 // newLoad makes the folder for the party with the given number.
@@ -86,7 +87,7 @@ func (l *load) saveOne(w *worker, n int, due time.Time) error {
 	if err != nil {
 		l.failed = append(l.failed, n)
 	} else {
-		l.saves = append(l.saves, save{n, due, time.Now()})
+		l.saves = append(l.saves, save{n: n, from: due, to: time.Now()})
 	}
 	return err
 }
@@ -95,7 +96,10 @@ func (l *load) saveOne(w *worker, n int, due time.Time) error {
 func (l *load) verify(ctx context.Context) error {
 	_, _, err := each(ctx, l.workers, len(l.saves)+len(l.failed), noLimit, func(w *worker, i int) error {
 		if i < len(l.saves) {
-			return w.verify(l.saves[i].n, true)
+			began := time.Now()
+			err := w.verify(l.saves[i].n, true)
+			l.saves[i].read = time.Since(began)
+			return err
 		}
 		return w.verify(l.failed[i-len(l.saves)], false)
 	})

@@ -16,7 +16,9 @@ type SlowNode struct {
 	// Slow is called After before the second job starts, and Mend once its files have been read back.
 	Slow, Mend func(context.Context) error
 	After      time.Duration
-	Gauge      Gauge
+	// ForReads calls Slow only once the second job's files have been saved, so that the nodes have their full share of them.
+	ForReads bool
+	Gauge    Gauge
 }
 
 // Run leaves the nodes at full speed, even if it fails.
@@ -38,20 +40,33 @@ func (s SlowNode) Run(ctx context.Context) (*Course, error) {
 	}
 	stopRecording := record(ctx, s.Gauge) // apart from the jobs, as a reading waits for a dead primary
 	failed := s.measure(ctx, c, "healthy", healthy)
+	if failed == nil {
+		failed = c.readBack(ctx, "healthy", healthy)
+	}
 	c.failovers("healthy", stopRecording())
 	if failed != nil {
 		return nil, failed
 	}
 	stopRecording = record(ctx, s.Gauge)
-	err := s.Slow(ctx)
-	if err == nil {
-		err = sleep(ctx, s.After)
-	}
-	if err == nil {
-		err = s.measure(ctx, c, "slow", slow)
-	}
+	err := s.measureSlowed(ctx, c, slow)
 	c.failovers("slow", stopRecording())
 	return c, cmp.Or(err, s.Mend(context.WithoutCancel(ctx)))
+}
+
+func (s SlowNode) measureSlowed(ctx context.Context, c *Course, l *load) error {
+	slow := func() error { return s.Slow(ctx) }
+	rest := func() error { return sleep(ctx, s.After) }
+	save := func() error { return s.measure(ctx, c, "slow", l) }
+	steps := []func() error{slow, rest, save}
+	if s.ForReads {
+		steps = []func() error{save, slow, rest}
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return c.readBack(ctx, "slow", l)
 }
 
 func (c *Course) failovers(name string, readings []stamped) {
@@ -113,8 +128,19 @@ func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) 
 	c.Series = append(c.Series, bySecond)
 	c.figure(name+": p99 of the first second, ms", bySecond.Points[0][1])
 	c.figure(name+": p99 of the worst second, ms", worst)
+	return nil
+}
+
+func (c *Course) readBack(ctx context.Context, name string, l *load) error {
 	began := time.Now()
 	err := c.verify(ctx, l)
 	c.figure(name+": reading back, s", time.Since(began).Seconds())
+	took := make([]time.Duration, len(l.saves))
+	for i, s := range l.saves {
+		took[i] = s.read
+	}
+	reads := latencyOf(took)
+	c.figure(name+": p50 of reads, ms", reads.P50)
+	c.figure(name+": p99 of reads, ms", reads.P99)
 	return err
 }

@@ -93,7 +93,8 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	}
 	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(status.Epoch))
 	sheet.Gauge("twinfs_voter_pause_max_seconds", "The longest that this server's voter has been held up in the last minute or two. At 1.6 a primary loses its lease.", tickGap.Seconds())
-	sheet.Gauge("twinfs_withheld_share", "The share of this server's time that has lately been stolen, stopped or taken by other programs.", s.withheld.Share())
+	withheld, _ := s.withheld.Shares()
+	sheet.Gauge("twinfs_withheld_share", "The share of this server's time that has lately been stolen, stopped or taken by other programs.", withheld)
 	sheet.Gauge("twinfs_sites_in_sync", "Sites that the membership counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
 	sheet.Flag("twinfs_history_conflict", "1 if two histories have met, and an operator must choose one.", status.Conflict)
 	sheet.Flag("twinfs_writable", "1 if this server is primary and takes changes.", status.Writable)

@@ -15,6 +15,8 @@ import (
 const (
 	// leastWanted, in seconds a period, keeps one stolen tick of an idle machine from being a large share.
 	leastWanted = 0.2
+	// atWork, in seconds a period, is how much a machine wants before what is stolen holds work up. A small one needs a quarter of all.
+	atWork = 2.0
 	// neighbourly is the share of its processors that other programs can have before a server is likely to wait for one.
 	neighbourly = 0.5
 )
@@ -30,18 +32,19 @@ func (a accounts) since(b accounts) accounts {
 	return accounts{a.busy - b.busy, a.idle - b.idle, a.stolen - b.stolen, a.own - b.own, a.group - b.group, a.throttles - b.throttles}
 }
 
-// withheld returns the share for one period, given that for which the process was seen to be stopped.
-func (a accounts) withheld(stopped float64) float64 {
+// withheld returns the shares for one period, given that for which the process was seen to be stopped.
+func (a accounts) withheld(stopped float64) (share, felt float64) {
 	if a.throttles > 0 && a.own > a.group/2 {
 		stopped = 0 // it has used up its own quota, as the next primary would
 	}
 	all := a.busy + a.idle + a.stolen
 	if all <= 0 {
-		return stopped
+		return stopped, stopped
 	}
-	stolen := a.stolen / max(a.stolen+a.busy, leastWanted)
+	wanted := max(a.stolen+a.busy, leastWanted)
 	taken := ((a.busy-a.own)/all - neighbourly) / (1 - neighbourly)
-	return min(max(stopped, stolen, taken), 1)
+	kept := min(max(stopped, taken), 1)
+	return max(kept, a.stolen/wanted), max(kept, a.stolen/max(wanted, min(all/4, atWork)))
 }
 
 func readAccounts() accounts {

@@ -5,6 +5,7 @@
 //
 // Why it is built this way:
 //   - journal/458-starved-servers.md
+//   - journal/612-theft-that-wanders.md
 package starvation
 
 import (
@@ -35,10 +36,11 @@ const (
 var InVirtualTime atomic.Bool
 
 // A Gauge follows the share of the time that is withheld. The zero value is ready to be run.
-type Gauge struct{ share atomic.Uint64 }
+type Gauge struct{ share, felt smoothed }
 
-// Share is from 0 to 1.
-func (g *Gauge) Share() float64 { return math.Float64frombits(g.share.Load()) }
+// Shares are from 0 to 1. The first is what the server would lose at work, and the second what its present
+// work loses. They differ on an idle machine, from which a hypervisor may steal half of very little.
+func (g *Gauge) Shares() (share, felt float64) { return g.share.get(), g.felt.get() }
 
 // Run measures until ctx ends.
 func (g *Gauge) Run(ctx context.Context) {
@@ -56,15 +58,21 @@ func (g *Gauge) Run(ctx context.Context) {
 			}
 		}
 		after := read()
-		g.note(after.since(before).withheld(n.share()))
+		share, felt := after.since(before).withheld(n.share())
+		g.share.note(share)
+		g.felt.note(felt)
 		before = after
 	}
 }
 
+type smoothed struct{ bits atomic.Uint64 }
+
+func (s *smoothed) get() float64 { return math.Float64frombits(s.bits.Load()) }
+
 // note takes one period's share. A long pause is still only one period, so it cannot pass for starvation.
-func (g *Gauge) note(share float64) {
-	old := g.Share()
-	g.share.Store(math.Float64bits(old + (share-old)*period.Seconds()/memory.Seconds()))
+func (s *smoothed) note(share float64) {
+	old := s.get()
+	s.bits.Store(math.Float64bits(old + (share-old)*period.Seconds()/memory.Seconds()))
 }
 
 // A napper adds up some naps.

@@ -20,8 +20,25 @@ func TestOnlyTimeThatOthersTakeIsWithheld(t *testing.T) {
 		"a greedy one":                     {accounts{busy: 8, own: 1}, 0, 0.75},
 		"stops, with no accounts":          {accounts{}, 0.3, 0.3},
 	} {
-		if got := c.withheld(c.stopped); math.Abs(got-c.want) > 1e-9 {
+		if got, _ := c.withheld(c.stopped); math.Abs(got-c.want) > 1e-9 {
 			t.Errorf("%s: the share is %v, want %v", what, got, c.want)
+		}
+	}
+}
+
+func TestTheftIsFeltOnlyByAServerAtWork(t *testing.T) {
+	for what, c := range map[string]struct {
+		accounts
+		stopped, felt float64
+	}{
+		"idle":                       {accounts{busy: 0.25, idle: 7.5, stolen: 0.25}, 0, 0.125},
+		"at work":                    {accounts{busy: 2, idle: 4, stolen: 2, own: 2}, 0, 0.5},
+		"at work on a large machine": {accounts{busy: 2, idle: 60, stolen: 2, own: 2}, 0, 0.5},
+		"at work on a small one":     {accounts{busy: 0.25, idle: 0.5, stolen: 0.25, own: 0.25}, 0, 0.5},
+		"idle, but stopped":          {accounts{idle: 8}, 0.5, 0.5},
+	} {
+		if share, felt := c.withheld(c.stopped); share != 0.5 || felt != c.felt {
+			t.Errorf("%s: the shares are %v and %v", what, share, felt)
 		}
 	}
 }

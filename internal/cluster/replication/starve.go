@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -11,24 +12,26 @@ import (
 // it is overloaded. Each server gossips the share that it loses so, which its own load does not raise. A starved primary
 // hands over, a starved follower steps aside as a limping one does, and a starved candidate bids last.
 // All of that needs others that are far quieter, so a grid that is starved throughout stays as it is.
-// See journal/458-starved-servers.md.
+// See journal/458-starved-servers.md and journal/612-theft-that-wanders.md.
 
 // A contrast is how much a server must lose, in thousandths of its time, and the percentage of that which a quieter one stays under.
 type contrast struct{ least, percent uint32 }
 
 var (
-	// A hand-over costs a pause and every cache, so it takes more than a drop.
+	// A hand-over costs a pause, so it takes more than a drop. Theft wanders from host to host, so the lesser contrast must last twice as long.
 	starvedPrimary  = contrast{350, 33}
+	hungryPrimary   = contrast{350, 60}
 	starvedFollower = contrast{150, 33}
 	stillStarved    = contrast{75, 67}
 )
 
 // yieldEvery is the least time between a grid's hand-overs for starvation.
-const yieldEvery = 10 * time.Minute
+const yieldEvery = 2 * time.Minute
 
 func (r *Replica) describeStarvation(state *wire.JournalState) {
 	if r.Withheld != nil {
-		state.Withheld = new(uint32(1000 * r.Withheld()))
+		share, _ := r.Withheld()
+		state.Withheld = new(uint32(1000 * share))
 	}
 	state.YieldedStarved = r.ownGait.ticked < r.ownGait.yieldedUntil
 }
@@ -44,9 +47,13 @@ func (r *Replica) withheldFrom(now time.Duration, member membership.ID) (share u
 }
 
 // quieter returns those among some servers that stand in a contrast to one.
-func (r *Replica) quieter(now time.Duration, than membership.ID, c contrast, among membership.Set) (quiet membership.Set) {
+func (r *Replica) quieter(now time.Duration, than membership.ID, c contrast, among membership.Set) membership.Set {
 	lost, _ := r.withheldFrom(now, than)
-	for member := range among.Without(than).All() {
+	return r.losingLess(now, lost, c, among.Without(than))
+}
+
+func (r *Replica) losingLess(now time.Duration, lost uint32, c contrast, among membership.Set) (quiet membership.Set) {
+	for member := range among.All() {
 		if share, known := r.withheldFrom(now, member); known && lost >= c.least && 100*share < c.percent*lost {
 			quiet = quiet.With(member)
 		}
@@ -66,8 +73,13 @@ func (p *primary) starvesAlone(now time.Duration, member membership.ID) bool {
 }
 
 // heirs returns the far quieter servers that could take over: the standby if it is one, since the lease then stays at its site.
-func (p *primary) heirs(now time.Duration) (heirs membership.Set) {
-	for member := range p.quieter(now, p.ID, starvedPrimary, p.waitFor).All() {
+// Only what the primary's work has felt counts, since an idle one would gain nothing.
+func (p *primary) heirs(now time.Duration, c contrast) (heirs membership.Set) {
+	if p.Withheld == nil {
+		return 0
+	}
+	_, felt := p.Withheld()
+	for member := range p.losingLess(now, uint32(1000*felt), c, p.waitFor.Without(p.ID)).All() {
 		said := p.voter.Gossip(member).GetJournal()
 		if p.sound(now, member) && said.GetWilling() && !p.limps(member) && !p.isFull(member) {
 			heirs = heirs.With(member)
@@ -82,12 +94,14 @@ func (p *primary) heirs(now time.Duration) (heirs membership.Set) {
 // watchStarvation is called at each tick.
 func (p *primary) watchStarvation(now time.Duration) {
 	for member := range membership.Servers.All() {
-		starved := member == p.ID && p.heirs(now) != 0 || member != p.ID && p.starvesAlone(now, member)
-		if g := p.gaitOf(member); starved {
-			g.starved.add(membership.Tick)
-		} else {
-			g.starved.add(-membership.Tick)
+		lost := -membership.Tick
+		switch own := member == p.ID; {
+		case own && p.heirs(now, starvedPrimary) != 0, !own && p.starvesAlone(now, member):
+			lost = membership.Tick
+		case own && p.heirs(now, hungryPrimary) != 0:
+			lost = membership.Tick / 2
 		}
+		p.gaitOf(member).starved.add(lost)
 	}
 }
 
@@ -100,8 +114,9 @@ func (p *primary) yieldIfStarved(now time.Duration) {
 			return
 		}
 	}
-	if heirs := p.heirs(now); heirs != 0 {
-		p.Log.Warn("handing over, as this server's machine is starved", "share", p.Withheld())
+	if heirs := cmp.Or(p.heirs(now, starvedPrimary), p.heirs(now, hungryPrimary)); heirs != 0 {
+		_, felt := p.Withheld()
+		p.Log.Warn("handing over, as this server's machine is starved", "share", felt)
 		p.ownGait.yieldedUntil = now + yieldEvery
 		p.resign(now, heirs)
 	}

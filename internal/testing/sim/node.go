@@ -79,7 +79,7 @@ func (n *node) start() {
 		p.replica, err = replication.New(replication.Config{
 			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Stores: p, Log: log,
 			Overloaded: func() bool { return w.Overloaded.Has(n.member) },
-			Withheld:   func() float64 { return w.Withheld[n.member] },
+			Withheld:   func() (share, felt float64) { return w.Withheld[n.member], w.Withheld[n.member] * (1 - w.Unfelt) },
 		}, n.disk, p, n.clock())
 	}
 	if err != nil {

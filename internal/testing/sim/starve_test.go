@@ -39,18 +39,37 @@ func TestAStarvedPrimaryHandsOverToAQuieterServer(t *testing.T) {
 	}
 }
 
-func TestStarvationMovesTheLeaseOnlyOnceInTenMinutes(t *testing.T) {
+func TestStarvationMovesTheLeaseOnlyOnceInTwoMinutes(t *testing.T) {
 	tell(t, func(s story) {
 		s.Withheld = [W]float64{N1: 0.5}
 		s.expect(s.Until(10*time.Second, s.isLedBy(N2)), "the standby to lead")
 		s.Withheld = [W]float64{N2: 0.5}
-		s.expect(!s.Until(time.Minute, s.isLedBy(N1, S1, S2)), "the lease to stay")
+		s.expect(!s.Until(110*time.Second, s.isLedBy(N1, S1, S2)), "the lease to stay")
+		s.expect(s.Until(20*time.Second, s.isLedBy(N1)), "the lease to move again")
+	})
+}
+
+// The shares are those of a primary that other programs crowded, among hosts that all stole.
+func TestAStarvedPrimaryHandsOverForALesserGainThatLasts(t *testing.T) {
+	tell(t, func(s story) {
+		s.Withheld = [W]float64{N1: 0.43, N2: 0.23, S1: 0.34, S2: 0.41}
+		s.keepsMembership(9 * time.Second)
+		s.expect(s.Until(5*time.Second, s.isLedBy(N2)), "the quieter server to lead")
+	})
+}
+
+func TestAnIdlePrimaryKeepsTheLeaseUntilItsWorkFeelsTheTheft(t *testing.T) {
+	tell(t, func(s story) {
+		s.Withheld, s.Unfelt = [W]float64{N1: 0.4}, 0.75
+		s.keepsMembership(time.Minute)
+		s.Unfelt = 0
+		s.expect(s.Until(10*time.Second, s.isLedBy(N2)), "the standby to lead")
 	})
 }
 
 func TestAGridThatIsStarvedThroughoutOrBrieflyStaysAsItIs(t *testing.T) {
 	tell(t, func(s story) {
-		s.Withheld = [W]float64{N1: 0.7, N2: 0.3, S1: 0.6, S2: 0.25}
+		s.Withheld = [W]float64{N1: 0.7, N2: 0.45, S1: 0.6, S2: 0.43}
 		s.keepsMembership(20 * time.Second)
 		for _, member := range []membership.ID{N1, S1} {
 			s.Withheld = [W]float64{}

@@ -50,6 +50,7 @@ type World struct {
 	Weather    Weather
 	Overloaded membership.Set // the servers that say so
 	Withheld   [W]float64     // the share of its time that each says its machine keeps from it
+	Unfelt     float64        // the part of that which holds no work up
 
 	now    time.Duration
 	events eventQueue

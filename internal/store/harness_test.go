@@ -57,6 +57,9 @@ type rig struct {
 
 	linkFull, keptWaiting atomic.Bool // nothing may cross; something has tried to
 
+	holdNext atomic.Bool  // the next large upload never crosses
+	heldTurn atomic.Int64 // that upload's
+
 	slowReports atomic.Bool // they are heard, but never answered
 
 	mu      sync.Mutex
@@ -138,8 +141,11 @@ func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *storeclien
 	return c
 }
 
-func (r *rig) Wait(ctx context.Context, _ pace.Flow, bytes int) error {
-	if r.linkFull.Load() {
+func (r *rig) Wait(ctx context.Context, flow pace.Flow, bytes int) error {
+	if flow.Turn != 0 && r.holdNext.Swap(false) {
+		r.heldTurn.Store(flow.Turn)
+	}
+	if r.linkFull.Load() || flow.Turn != 0 && flow.Turn == r.heldTurn.Load() {
 		r.keptWaiting.Store(true)
 		<-ctx.Done()
 		return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -46,6 +47,22 @@ func TestAnUploadThatASlowStoreHasTakenIsFinishedByOthers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALargeUploadThatIsHeldUpIsFinishedByOtherStores(t *testing.T) {
+	r, data := newRig(t, 0, 0, 0, 1, 1, 1), random(int(sizes.Middling)+2)
+	for range usualAfter {
+		r.save(data)
+	}
+	r.eventually("a repeat has won", func() bool {
+		r.holdNext.Store(true)
+		source := newSpool(data, len(data)-1)
+		saved := r.saving(source)
+		r.eventually("the upload is held", func() bool { return !r.holdNext.Load() })
+		source.finish()
+		r.expectAtBothSites(saved(), data)
+		return r.client.Overtaken() > 0
+	})
 }
 
 func TestALateReadIsFinishedByTheOtherCopy(t *testing.T) {

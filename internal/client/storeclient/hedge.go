@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -16,8 +18,10 @@ const (
 	hedgeAfter = 100 * time.Millisecond
 	// readSlack is what a read may take beyond the usual, since the other copy lies across the link.
 	readSlack = 30 * time.Millisecond
-	// Reads go round a store for a while once so many in a row have been overtaken there.
-	lossesToAvoid = 3
+	// A store lags once so many of its reads in a row have been left behind or overtaken. That lasts lagPerLoss
+	// for each, up to declineLasts. See journal/610-reads-leave-a-store-that-lags.md.
+	lossesToLag = 3
+	lagPerLoss  = 100 * time.Millisecond
 )
 
 type losses struct {
@@ -25,18 +29,26 @@ type losses struct {
 	last  time.Time
 }
 
-// noteRead learns from a read that has ended well, or has been overtaken.
-func (e *experience) noteRead(store uint32, overtaken bool) {
+// noteRead learns whether a store has kept up with a read.
+func (e *experience) noteRead(store uint32, lost bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !overtaken {
+	if !lost {
 		delete(e.losses, store)
 		return
 	}
-	if e.overtaken.Add(1); e.losses == nil {
+	if e.losses == nil {
 		e.losses = map[uint32]losses{}
 	}
 	e.losses[store] = losses{e.losses[store].count + 1, time.Now()}
+}
+
+// lags reports whether new reads should go round a store, and those that wait there should be repeated whatever the ration.
+func (e *experience) lags(store uint32) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	lost := e.losses[store]
+	return lost.count >= lossesToLag && time.Since(lost.last) < min(time.Duration(lost.count)*lagPerLoss, declineLasts)
 }
 
 // errOvertaken says that another copy gave the next bytes first. The slow one may yet be needed.
@@ -64,21 +76,17 @@ func (r *reading) hedged(ctx context.Context, h holder, others []holder) error {
 	}
 	result := make(chan *piece, 1)
 	// The time of a long read, or of one that is being passed on, says little of the store.
-	e, timed, watch := &r.client.experience, r.into != nil && r.Length <= sizes.Middling, readWatch{began: time.Now(), size: r.Length}
-	if timed {
-		watch.limit = e.reads.Limit(watch.size, readSlack)
-	}
-	timer := time.AfterFunc(min(cmp.Or(watch.limit, hedgeAfter), hedgeAfter), func() {
-		next := r.client.hedge(race, h, others, rest, watch)
+	w := &readWatch{client: r.client, store: h.store, began: time.Now(), size: r.Length, timed: r.into != nil && r.Length <= sizes.Middling}
+	timer := time.AfterFunc(min(cmp.Or(w.limit(), hedgeAfter), hedgeAfter), func() {
+		next := w.hedge(race, others, rest)
 		if next != nil {
 			finish()
 		}
 		result <- next
 	})
 	err := r.from(race, h)
-	if timed && r.Length == 0 {
-		e.reads.Note(watch.size, watch.began)
-		e.noteRead(h.store.GetId(), false)
+	if r.Length == 0 {
+		w.ended()
 	}
 	if timer.Stop() {
 		return err
@@ -88,7 +96,8 @@ func (r *reading) hedged(ctx context.Context, h holder, others []holder) error {
 	if next == nil || r.Length == 0 || errors.As(err, new(finalError)) {
 		return err
 	}
-	e.noteRead(h.store.GetId(), true)
+	r.client.experience.overtaken.Add(1)
+	w.lose()
 	if next.offset == r.Offset { // or else the slow store gave those bytes at the last moment
 		if err := r.accept(next.data); err != nil {
 			return err
@@ -97,38 +106,88 @@ func (r *reading) hedged(ctx context.Context, h holder, others []holder) error {
 	return errOvertaken
 }
 
-// A readWatch tells when a read is late.
+// A readWatch tells when a read is late, and what that says of its store.
 type readWatch struct {
-	began time.Time
-	size  int64
-	limit time.Duration // zero if it never is
+	client *Client
+	store  *wire.StoreInfo
+	began  time.Time
+	size   int64
+	timed  bool
+	lost   atomic.Bool // it has been counted against the store
+}
+
+// limit is zero if the read cannot be called late.
+func (w *readWatch) limit() time.Duration {
+	if !w.timed {
+		return 0
+	}
+	return w.client.experience.reads.Limit(w.size, readSlack)
+}
+
+func (w *readWatch) lose() {
+	if !w.lost.Swap(true) {
+		w.client.experience.noteRead(w.store.GetId(), true)
+	}
+}
+
+// compare counts a read that others have left behind. One at the other site may only be far.
+func (w *readWatch) compare() {
+	if int(w.store.GetSite()) == w.client.site && w.client.experience.reads.Behind(w.size, w.began, readSlack) {
+		w.lose()
+	}
+}
+
+// ended is for a read whose own store has given all of it.
+func (w *readWatch) ended() {
+	if !w.timed {
+		return
+	}
+	e := &w.client.experience
+	if w.compare(); !w.lost.Load() {
+		e.noteRead(w.store.GetId(), false)
+	}
+	e.reads.Note(w.size, w.began)
+}
+
+// repeat asks another copy for the next piece, if the read is worth that yet.
+func (w *readWatch) repeat(ctx context.Context, other holder, next Range) (found *piece, asked bool) {
+	e := &w.client.experience
+	if w.compare(); !e.lags(w.store.GetId()) {
+		if limit := w.limit(); limit == 0 || time.Since(w.began) < limit || !e.reads.Repeat(w.size, w.began) {
+			return nil, false
+		}
+		defer e.reads.Repeated()
+	}
+	began := time.Now()
+	if found = w.client.readPiece(ctx, []holder{other}, next); found != nil {
+		e.reads.Overtook(w.size, began)
+	}
+	return found, true
 }
 
 // hedge waits until a read may be repeated, or stands still at a stalled disk. It then tries each other
 // copy once. It returns nil if none answers, or if ctx ends.
-func (c *Client) hedge(ctx context.Context, slow holder, others []holder, rest func() Range, w readWatch) *piece {
-	pace, next := &c.experience.reads, rest()
+func (w *readWatch) hedge(ctx context.Context, others []holder, rest func() Range) *piece {
+	next, mayRepeat := rest(), w.timed && others[0].isSound()
 	for standsStill := false; !standsStill; {
-		pause := hedgeAfter
-		if left := w.limit - time.Since(w.began); left > 0 {
-			pause = min(pause, left)
-		} else if w.limit > 0 && next.Length > 0 && others[0].isSound() && pace.Repeat(w.size, w.began) {
-			asked := time.Now()
-			found := c.readPiece(ctx, others[:1], next)
-			if pace.Repeated(); found != nil {
-				pace.Overtook(w.size, asked)
+		if mayRepeat && next.Length > 0 {
+			found, asked := w.repeat(ctx, others[0], next)
+			if found != nil {
 				return found
 			}
-			w.limit = 0
+			mayRepeat = !asked
 		}
-		before := next.Offset
+		pause, before := hedgeAfter, next.Offset
+		if left := w.limit() - time.Since(w.began); left > 0 {
+			pause = min(pause, left)
+		}
 		if !wait.Sleep(ctx, pause) {
 			return nil
 		}
 		next = rest()
-		standsStill = pause == hedgeAfter && next.Offset == before && next.Length > 0 && c.health(slow.store).stalled
+		standsStill = pause == hedgeAfter && next.Offset == before && next.Length > 0 && w.client.health(w.store).stalled
 	}
-	return c.readPiece(ctx, others, next)
+	return w.client.readPiece(ctx, others, next)
 }
 
 // readPiece returns the start of a range from the first copy that gives it, or nil.

@@ -14,7 +14,7 @@ import (
 // late is sent again, to two other stores, and the first pair of receipts is used. Whatever the other pair
 // has made is in no save, and is deleted like any such copy. See journal/510-repeating-late-work.md.
 const (
-	// A repeat goes only to stores with roomForRepeats, since nobody's save must fail for its sake.
+	// A repeat goes only to stores with roomForRepeats beyond its own size, since nobody's save must fail for its sake.
 	roomForRepeats = 256 << 20
 	// linkFullFor is how long nothing is repeated after an upload has waited for the link. Late ones are then waiting too.
 	linkFullFor = time.Second
@@ -26,6 +26,7 @@ type try struct {
 	first, second *wire.StoreInfo
 	header        *wire.UploadHeader
 	began         time.Time // or when the source became final, if that was later
+	effort        effort
 
 	reply *wire.UploadReply
 	err   error
@@ -46,7 +47,7 @@ func (t *try) run(ctx context.Context) {
 	if t.isSmall() {
 		t.reply, t.err = t.put(ctx, t.first, t.header)
 	} else {
-		t.reply, t.err = t.stream(ctx, t.first, t.header)
+		t.reply, t.err = t.stream(ctx, t.first, t.header, &t.effort)
 	}
 }
 
@@ -60,13 +61,15 @@ type race struct {
 	*uploader
 	ctx     context.Context // of the tries
 	tries   []*try
+	judged  *try // the newest that has not failed
 	ended   chan *try
 	running sync.WaitGroup
 }
 
 // sendSoonest runs an attempt's first try, and repeats it while it is late. It returns the try whose outcome counts.
 func (u *uploader) sendSoonest(ctx context.Context, first *try) *try {
-	if first.second == nil || len(u.receipts) > 0 || u.moving || u.cutOff != 0 || u.size > sizes.Middling {
+	_, copied := u.Source.(*Copied)
+	if first.second == nil || len(u.receipts) > 0 || u.moving || u.cutOff != 0 || copied && u.isLarge() {
 		first.run(ctx)
 		return first
 	}
@@ -76,8 +79,13 @@ func (u *uploader) sendSoonest(ctx context.Context, first *try) *try {
 	r := &race{uploader: u, ctx: tries, ended: make(chan *try, 1+wire.MaxRepeats)}
 	small := u.isSmall()
 	winner := r.run(first)
-	if winner.madeBoth() && u.final && u.size <= sizes.Middling {
-		u.client.experience.noteUpload(u.size, winner)
+	switch e := &u.client.experience; {
+	case u.isLarge() && winner == first && len(r.tries) > 1:
+		e.uploads.Forget(anyLarge)
+	case u.isLarge() && winner.madeBoth():
+		e.noteLargeUpload(winner)
+	case u.final && winner.madeBoth():
+		e.noteUpload(u.size, winner)
 	}
 	if winner != first {
 		u.client.experience.overtaken.Add(1)
@@ -94,7 +102,7 @@ func (u *uploader) sendSoonest(ctx context.Context, first *try) *try {
 }
 
 func (r *race) start(t *try, ended func()) {
-	r.tries = append(r.tries, t)
+	r.tries, r.judged = append(r.tries, t), t
 	r.running.Add(1)
 	run := func() {
 		defer r.running.Done()
@@ -115,13 +123,15 @@ func (r *race) run(first *try) *try {
 		growing, cancel := context.WithCancel(r.ctx)
 		defer cancel()
 		r.start(first, cancel)
-		if r.awaitSource(growing, sizes.Middling) != nil || r.size > sizes.Middling {
+		if r.awaitSource(growing, sizes.Middling) != nil {
 			return <-r.ended
 		}
 		first.began = time.Now()
 	}
 	limit := r.client.experience.uploads.Limit(r.size, putSlack)
-	if limit == 0 {
+	if r.isLarge() {
+		limit = streamSlack
+	} else if limit == 0 {
 		return <-r.ended
 	}
 	late := time.NewTimer(limit)
@@ -132,9 +142,12 @@ func (r *race) run(first *try) *try {
 			if t == first || t.madeBoth() {
 				return t
 			}
+			r.judged = first
 			late.Reset(0)
 		case <-late.C:
-			if len(r.tries) <= wire.MaxRepeats {
+			if r.isLarge() && !r.client.experience.isLate(&r.judged.effort) {
+				late.Reset(lookEvery)
+			} else if len(r.tries) <= wire.MaxRepeats {
 				late.Reset(r.repeat(limit))
 			}
 		}
@@ -157,7 +170,10 @@ func (r *race) repeat(limit time.Duration) time.Duration {
 	if second == nil {
 		return max(limit, linkFullFor)
 	}
-	if !e.uploads.Repeat(r.size, like.began) {
+	switch large := r.isLarge(); {
+	case large && (!r.client.hasTimeToSpare(r.ctx, first) || !e.uploads.Repeat(anyLarge, like.began)):
+		return limit
+	case !large && !e.uploads.Repeat(r.size, like.began):
 		return max(limit, time.Since(like.began)) / 2
 	}
 	r.start(r.newTry(first, second, len(r.tries)), e.uploads.Repeated)
@@ -168,7 +184,11 @@ func (r *race) repeat(limit time.Duration) time.Duration {
 func (r *race) another(l *listing, one *wire.StoreInfo, window int, used []uint32, beside ...uint32) *wire.StoreInfo {
 	site := int(one.GetSite())
 	not := slices.Concat(used, l.withNeighbours(beside, site))
-	store, _ := r.client.pick(l, placement{site: site, size: roomForRepeats, window: window, not: not, onlyGood: true})
+	room := roomForRepeats + r.size
+	if !r.final {
+		room = roomForRepeats + sizes.Buffer
+	}
+	store, _ := r.client.pick(l, placement{site: site, size: room, window: window, not: not, onlyGood: true})
 	return store
 }
 

@@ -43,7 +43,7 @@ func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.Upl
 }
 
 // stream sends the source from its start, following it as it grows.
-func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
+func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader, e *effort) (*wire.UploadReply, error) {
 	if err := u.awaitSource(ctx, 0); err != nil {
 		return nil, sourceFailure(ctx, err)
 	}
@@ -65,9 +65,11 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 	var sent int64
 	var sum uint32
 	for last := false; !last; {
+		e.pause()
 		if err := u.awaitPart(s.op, sent); err != nil {
 			return nil, err
 		}
+		e.resume(u.size)
 		bytes, err := nextBytes(u.Source, sent, min(u.size-sent, sizes.Part))
 		if err != nil {
 			return nil, err

@@ -39,7 +39,7 @@ type experience struct {
 	mu       sync.Mutex
 	declined map[uint32]time.Time // when each store last did
 	declines lag.Ration
-	losses   map[uint32]losses // of stores whose last reads were overtaken
+	losses   map[uint32]losses // of stores that have not kept up with their last reads
 }
 
 func (e *experience) noteDecline(store uint32) {
@@ -96,10 +96,7 @@ func (e *experience) prompt(all []candidate) []candidate {
 
 // slowToRead reports whether the copy at the other site is likely to come sooner.
 func (e *experience) slowToRead(s *wire.StoreInfo) bool {
-	e.mu.Lock()
-	lost := e.losses[s.GetId()]
-	e.mu.Unlock()
-	return lost.count >= lossesToAvoid && time.Since(lost.last) < declineLasts || s.GetSlowReads() && rand.IntN(trickle) != 0
+	return e.lags(s.GetId()) || s.GetSlowReads() && rand.IntN(trickle) != 0
 }
 
 // TakeTimes is for a store. It returns the mean time of the small puts that it has forwarded to each other store, since the last call.

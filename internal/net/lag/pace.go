@@ -42,6 +42,7 @@ type Pace struct {
 type class struct {
 	took   [samples]time.Duration
 	count  int
+	median time.Duration
 	usual  time.Duration // what few exceed; zero until there are samples enough
 	newest time.Time     // the start of the last to begin, of those that have ended
 	ration Ration        // of its own, so that small requests earn no large repeats
@@ -52,16 +53,20 @@ func (p *Pace) classOf(size int64) *class {
 }
 
 // Note records a request that has just ended well.
-func (p *Pace) Note(size int64, began time.Time) {
+func (p *Pace) Note(size int64, began time.Time) { p.NoteAs(size, began, time.Since(began)) }
+
+// NoteAs is Note for a request that counts as having taken some other time.
+func (p *Pace) NoteAs(size int64, began time.Time, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.classOf(size)
-	c.took[c.count%samples] = time.Since(began)
+	c.took[c.count%samples] = took
 	if c.count++; c.count%fewestSamples == 0 {
-		took := c.took
-		sorted := took[:min(c.count, samples)]
+		all := c.took
+		sorted := all[:min(c.count, samples)]
 		slices.Sort(sorted)
-		c.usual = max(sorted[len(sorted)/2]*3/2, sorted[len(sorted)*7/8-1], 1)
+		c.median = sorted[len(sorted)/2]
+		c.usual = max(c.median*3/2, sorted[len(sorted)*7/8-1], 1)
 	}
 	c.ended(began)
 	c.ration.Earn()
@@ -71,6 +76,14 @@ func (c *class) ended(began time.Time) {
 	if began.After(c.newest) {
 		c.newest = began
 	}
+}
+
+// Forget is for when the times that are known have misled. Nothing of that size is late until there are enough new ones.
+func (p *Pace) Forget(size int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.classOf(size)
+	c.count, c.usual = 0, 0
 }
 
 // Overtook is Note for a repeat of only part of a request, whose time says nothing of the whole's.
@@ -88,6 +101,15 @@ func (p *Pace) Limit(size int64, slack time.Duration) time.Duration {
 		return usual + slack
 	}
 	return 0
+}
+
+// Behind reports whether a request has been left behind: one of its size that began well after it has ended. A sender's
+// own queue or pause does not do that. It goes by the median, which a slow store with many of the requests does not raise.
+func (p *Pace) Behind(size int64, began time.Time, slack time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.classOf(size)
+	return c.usual > 0 && c.newest.Sub(began) > 2*c.median+slack
 }
 
 // Repeat reports whether a late request may be repeated. If so, Repeated must follow once the repeat has ended.

@@ -9,6 +9,7 @@
 //
 // Why it is built this way:
 //   - journal/044-inline-data.md
+//   - journal/613-one-stall-and-other-loose-ends.md
 package admission
 
 import (
@@ -55,6 +56,9 @@ const (
 	deepestCut    = 16
 	recovery      = 0.04
 	lightRecovery = 0.3
+	// One long stall looks like such a disk. So the first cuts in aloneTicks are undone, once there has been none for undoTicks.
+	aloneTicks = 1200
+	undoTicks  = 40
 )
 
 // A Controller is one primary's. Take and Limit are for anyone, Committed for one goroutine,
@@ -78,6 +82,7 @@ type Controller struct {
 	offeredRate, inlineRate float64
 	floors                  [2]time.Duration // the quickest commits of this memory and the last
 	afforded                float64          // the rate, as far as stalls have left it
+	uncut                   float64          // what was afforded before cuts that are yet to be undone; otherwise zero
 	usualCommit             time.Duration    // an average
 	late                    float64          // ticks, of late, with the average commit late
 	lastCut                 int              // a tick
@@ -86,7 +91,7 @@ type Controller struct {
 
 // New returns an admission controller that is fully open.
 func New(t config.Tuning) *Controller {
-	v := &Controller{tuning: t, afforded: float64(t.InlineRate), lastCut: -stallTicks}
+	v := &Controller{tuning: t, afforded: float64(t.InlineRate), lastCut: -aloneTicks}
 	v.fit(0)
 	v.limit.Store(v.most)
 	return v
@@ -169,7 +174,13 @@ func (v *Controller) learn(elapsed time.Duration) {
 	case v.usualCommit < v.floor()+stallDelay:
 		v.afforded *= 1 + recovery*elapsed.Seconds()
 	case v.late >= lateTicks && v.inlineRate > most/deepestCut && v.ticks >= v.lastCut+stallTicks:
+		if v.ticks >= v.lastCut+aloneTicks {
+			v.uncut = v.afforded
+		}
 		v.afforded, v.lastCut = stallShare*min(v.inlineRate, v.afforded), v.ticks
+	}
+	if v.ticks >= v.lastCut+undoTicks && v.usualCommit < v.floor()+stallDelay {
+		v.afforded, v.uncut = max(v.afforded, v.uncut), 0
 	}
 	v.afforded = min(max(v.afforded, most/deepestCut), most)
 	v.rate = min(v.rate, v.afforded)

@@ -86,3 +86,21 @@ func TestALoneHiccupDoesNotCutTheRate(t *testing.T) {
 		t.Errorf("%.0f bytes a second go inline, down from %.0f", after, before)
 	}
 }
+
+func TestACutOfTheRateLastsOnlyIfTheStallsComeBack(t *testing.T) {
+	const second = int(time.Second / Tick)
+	v, busy := New(config.DefaultTuning()), load{saves: 20, commit: 10 * time.Millisecond}
+	stalled := load{saves: busy.saves, commit: busy.commit, stall: 400 * time.Millisecond}
+	whole := busy.run(v, second)
+	for i, step := range []struct {
+		rest  int
+		lasts bool
+	}{{0, false}, {5 * second, true}, {90 * second, false}} {
+		busy.run(v, step.rest)
+		stalled.run(v, second/2)
+		busy.run(v, 3*second)
+		if after := busy.run(v, second); after < whole != step.lasts {
+			t.Errorf("after stall %d, %.0f bytes a second go inline, of %.0f", i+1, after, whole)
+		}
+	}
+}

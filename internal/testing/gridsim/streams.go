@@ -22,8 +22,10 @@ func (r *run) streamFiles(ctx context.Context) {
 	if r.centre != nil {
 		clients = append(clients, r.centre, r.centre)
 	}
+	// A client repeats a large upload only once it has timed several.
+	writers := oneOf(clients, []*adapter.Client{oneOf(clients...)})
 	for round := 0; ctx.Err() == nil; round++ {
-		name, writer, began := fmt.Sprint("stream-", round), oneOf(clients...), time.Now()
+		name, writer, began := fmt.Sprint("stream-", round), oneOf(writers...), time.Now()
 		data := make([]byte, 256<<10+rand.IntN(oneOf(256<<10, 2<<20)))
 		_, _ = rand.NewChaCha8([32]byte{byte(round)}).Read(data) // it never fails
 		if err := writeInPieces(ctx, writer, name, data); err != nil {

@@ -7,4 +7,4 @@
   `TestOneUsersChangesHoldUpNothingElseOnASharedStream` was running then too, under the race detector, and got "this server cannot answer". That was not traced.
 - **Open.** No fix was tried, and the table is unchanged. So a stall of the machine can fail it.
   A cure must either store how long the stores have been silent, which is a new record, or let a new primary drop a site whose stores have been away for only seconds.
-- **Test:** none of its own.
+- **Test:** `TestX4205...` in `internal/meta/repair`, with a failover after 25 s.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (d *disk) free() uint64 {
@@ -100,6 +101,19 @@ func TestX1642TheNextPrimaryGoesOnFromTheFindingThatASiteIsStoreless(t *testing.
 				g.Errorf("with a store back, the marked sites are %02b", marked)
 			}
 		})
+	})
+}
+
+func TestX4205AFailoverDoesNotPutOffTheDropOfAStorelessSite(t *testing.T) {
+	knownbug.Open(t, "X4205")
+	const promised, failover = 45 * time.Second, storelessAfter - 5*time.Second
+	withRig(t, func(g *rig) {
+		g.power(false, north1, north2, north3)
+		time.Sleep(failover)
+		g.promote()
+		if time.Sleep(promised - failover); g.repairer.Storeless() != northOnly {
+			g.Errorf("after %v the storeless sites are %02b", promised, g.repairer.Storeless())
+		}
 	})
 }
 

@@ -195,6 +195,17 @@ func TestX3828NorDoesOneOfOverHalfASecond(t *testing.T) {
 	wantTransfersDespite(t, 700*time.Millisecond)
 }
 
+// The journal and small requests are not paced, and take half of this link. Behind a queue of over 1.5 s a store seems dead, and uploads begin again.
+func TestX4204ALinkOfTwoMegabitsIsNotFlooded(t *testing.T) {
+	knownbug.Open(t, "X4204")
+	p := newPipe(2, 99*time.Millisecond)
+	p.depth, p.foreign = 5*time.Second, 120e3
+	p.run(time.Minute)
+	if _, queue := p.run(2 * time.Minute); queue > 1500*time.Millisecond {
+		t.Errorf("the queue reached %v", queue)
+	}
+}
+
 func wantTransfersDespite(t *testing.T, waits ...time.Duration) {
 	for _, wait := range waits {
 		p := newPipe(1000, 9*time.Millisecond)

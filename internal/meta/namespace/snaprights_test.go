@@ -5,18 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // restoreUnderDescriptor has a member restore a secret, while the project's owner holds open the file that once had it.
-func restoreUnderDescriptor(t *testing.T, byLink bool, first ...func(kv.Txn) error) {
+func restoreUnderDescriptor(t *testing.T, byLink bool, uncounted ...string) {
 	root, owner, member := snapProject(t)
-	for _, change := range first {
-		root.update(change)
-	}
 	member.create("p/d", typeDir|0o700)
 	member.setText("p/d/f", "secret")
 	owner.snap("s")
@@ -30,6 +26,7 @@ func restoreUnderDescriptor(t *testing.T, byLink bool, first ...func(kv.Txn) err
 		member.ok(member.chmodOf("p/d", 0o755))
 		opened = owner.ok(&wire.Open{File: owner.ref("p/d/f"), Read: true})
 	}
+	root.forgetExposures(uncounted...)
 	member.restoreFromS("d")
 	member.wantText("p/d/f", "secret")
 	equal(t, "the open file", inlineContents(owner.ok(&wire.Open{File: opened.Attr.Ref(), Read: true, Held: opened.Grant})), "public")
@@ -183,19 +180,17 @@ func restoreToNewcomer(t *testing.T, firstMode uint32, hasAccount bool) {
 }
 
 func TestX3620NoSecretIsRestoredIntoAFileThatWasOpenedBeforeAnUpgradeEnded(t *testing.T) {
-	retirement, _ := gate.Entry()
-	restoreUnderDescriptor(t, true, func(tx kv.Txn) error { tx.Delete(retirement); return nil })
+	restoreUnderDescriptor(t, true, "p/d", "p/d/f")
 }
 
 func TestX3620WhatAllMembersCouldReadIsStillRestoredInPlace(t *testing.T) {
 	root, owner, member := snapProject(t)
-	retirement, _ := gate.Entry()
-	root.update(func(tx kv.Txn) error { tx.Delete(retirement); return nil })
 	member.create("p/d", typeDir|0o750)
 	member.setText("p/d/f", "good")
 	ino := member.ok(member.chmodOf("p/d/f", 0o640)).Attr.Ino
 	owner.snap("s")
 	member.setText("p/d/f", "bad")
+	root.forgetExposures("p/d", "p/d/f")
 	owner.restoreFromS("")
 	member.wantText("p/d/f", "good")
 	equal(t, "its inode", root.stat("p/d/f").Ino, ino)
@@ -223,11 +218,25 @@ func TestX3925AMemberWhoHasFollowedTheProjectToAnotherGroupIsNoNewcomer(t *testi
 	equal(t, "what is left", root.restoreFromS("").Left, 0)
 }
 
+// forgetExposures leaves the keys as 0.4.0 did before its own upgrade was finished, when it counted none.
+func (c *client) forgetExposures(paths ...string) {
+	for _, p := range paths {
+		ino := c.stat(p).Ino
+		c.update(func(tx kv.Txn) error {
+			n, err := loadInode(tx, ino)
+			if err == nil {
+				n.exposures = 0
+				kv.PutInode(tx, inodeKey(ino), n.encode())
+				tx.Delete(countedKey)
+			}
+			return err
+		})
+	}
+}
+
 // restoreLinksFromOldSnapshot reports whether an overwritten file with two names is restored in its old inode.
 func restoreLinksFromOldSnapshot(t *testing.T, topsModes ...uint32) bool {
 	root, owner, _ := snapProject(t)
-	retirement, _ := gate.Entry()
-	root.update(func(tx kv.Txn) error { tx.Delete(retirement); return nil })
 	owner.setText("p/f", "good")
 	owner.ok(owner.chmodOf("p/f", 0o644))
 	owner.ok(owner.linkOf("p/f", "p/g"))
@@ -236,6 +245,7 @@ func restoreLinksFromOldSnapshot(t *testing.T, topsModes ...uint32) bool {
 	for _, mode := range topsModes {
 		owner.ok(owner.chmodOf("p", mode))
 	}
+	root.forgetExposures("p", "p/f")
 	was := root.stat("p/f").Ino
 	owner.restoreFromS("")
 	return root.stat("p/f").Ino == was && root.stat("p/g").Ino == was

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -47,6 +48,17 @@ func (s storeDirectory) Maps(ctx context.Context, asked *wire.CentreUser) (*wire
 		user, _ := accounts.LoadUser(r, asked.User) // one that cannot be found is not mapped
 		answer.Mapped = slices.ContainsFunc(user.GetLocals(), func(l *wire.LocalID) bool { return l.Centre == asked.Centre })
 		return nil
+	}))
+}
+
+// Admits implements wire.StoreDirectoryServer.
+func (s storeDirectory) Admits(ctx context.Context, client *wire.ClientCredential) (*wire.RelayCheck, error) {
+	peer := transport.Peer(ctx)
+	if peer.Role != auth.RoleRelay {
+		return nil, transport.Error(wire.Errorf(wire.Unauthorized, "%s is not a relay", peer.Holder()))
+	}
+	return new(wire.RelayCheck), transport.Error(s.readAccounts(func(r kv.Reader) error {
+		return cmp.Or(namespace.Admit(r, peer), namespace.Admit(r, auth.Identity{Role: auth.Role(client.Role), Name: client.Name, Serial: client.Serial}))
 	}))
 }
 

@@ -2,12 +2,15 @@ package commands
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -99,5 +102,33 @@ func TestAPinnedTreeIsReadWithoutTheSites(t *testing.T) {
 	})
 	if epoch() == 0 {
 		t.Error("a changed file, and damaged blocks, were not fetched again")
+	}
+}
+
+func TestX4895ARevokedCredentialCannotSeeOrReleasePins(t *testing.T) {
+	g, m, here, _ := startTwoCentres(t, "--relays=2")
+	g.WaitHealthy()
+	m.expect(localAda, here+"/ada", "mkdir set; twinfs warm --centre set", ok)
+	dialer, err := transport.NewDialer(g.Config(), g.Config().Credential("centre"), gridtest.South)
+	succeed(t, err)
+	channel, err := dialer.Dial(g.Config().Relays[0].Node())
+	succeed(t, err)
+	defer channel.Close()
+	ask := func(step wire.PinRequest_Step) (*wire.PinReply, error) {
+		reply, err := wire.NewPinsClient(channel).Do(t.Context(), &wire.PinRequest{Step: step, Pin: &wire.Pin{Path: []byte("/ada/other")}})
+		return reply, transport.FromError(err)
+	}
+	gridtest.Eventually(t, "a list of pins", func() error {
+		_, err := ask(wire.PinRequest_LIST)
+		return err
+	})
+	g.Run("credential", "revoke", "centre/centre")
+	for _, step := range []wire.PinRequest_Step{wire.PinRequest_LIST, wire.PinRequest_RELEASE, wire.PinRequest_BEGIN} {
+		gridtest.Eventually(t, "a refusal", func() error {
+			if reply, err := ask(step); !errors.Is(err, wire.Unauthorized) {
+				return fmt.Errorf("%v gave %v: %v", step, reply, err) //nolint:errorlint // it may be nil
+			}
+			return nil
+		})
 	}
 }

@@ -22,7 +22,10 @@ func (s *server) Do(ctx context.Context, req *wire.PinRequest) (*wire.PinReply, 
 	} else if req.Pin == nil {
 		return nil, transport.Error(wire.Errorf(wire.Invalid, "the request names no user"))
 	}
-	if req.Step != wire.PinRequest_ADD {
+	if req.Step != wire.PinRequest_ADD { // which needs a run that has begun, and a grant that a store accepts
+		if err := s.directory.checkRevoked(ctx); err != nil {
+			return nil, transport.Error(err)
+		}
 		s.pins.expire()
 	}
 	reply := &wire.PinReply{Limit: uint64(s.pins.limit)}

@@ -2,6 +2,7 @@ package relaynode
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -71,4 +72,18 @@ func (u *users) ask(ctx context.Context, name string) error {
 		return nil
 	}
 	return wire.Errorf(wire.Unreachable, "no metadata server says whether %s is a user of %s", name, u.centre)
+}
+
+// checkRevoked asks a metadata server about the caller's credential.
+func (d *directory) checkRevoked(ctx context.Context) error {
+	peer := transport.Peer(ctx)
+	for _, server := range d.answering() {
+		ctx, cancel := context.WithTimeout(ctx, askPatience)
+		_, err := server.Admits(ctx, &wire.ClientCredential{Role: string(peer.Role), Name: peer.Name, Serial: peer.Serial})
+		cancel()
+		if err = transport.FromError(err); err == nil || errors.Is(err, wire.Unauthorized) {
+			return err
+		}
+	}
+	return wire.Errorf(wire.Unreachable, "no metadata server says whether the credential of %s is still good", peer.Holder())
 }

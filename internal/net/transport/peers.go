@@ -64,7 +64,7 @@ func isNode(id auth.Identity) bool {
 
 // relayCalls are all that a relay's credential may make. A relay stands at a centre, outside the grid's own machines.
 var relayCalls = []string{
-	pingMethod, wire.StoreDirectory_List_FullMethodName, wire.StoreDirectory_Maps_FullMethodName, wire.Blocks_Admit_FullMethodName, wire.Blocks_Fetch_FullMethodName,
+	pingMethod, wire.StoreDirectory_List_FullMethodName, wire.StoreDirectory_Maps_FullMethodName, wire.StoreDirectory_Admits_FullMethodName, wire.Blocks_Admit_FullMethodName, wire.Blocks_Fetch_FullMethodName,
 }
 
 func (s peerVersion) refused() bool { return versionIn(s.choice) == 0 }

@@ -806,7 +806,7 @@ var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\vstore.proto\"I\n" +
+	"\vrelay.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\x1a\vstore.proto\"I\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
@@ -884,10 +884,11 @@ const file_relay_proto_rawDesc = "" +
 	"\x05Admit\x12\x17.twinfs.v1.BlockRequest\x1a\x15.twinfs.v1.RelayCheck\x124\n" +
 	"\x05Fetch\x12\x17.twinfs.v1.BlockRequest\x1a\x10.twinfs.v1.Chunk0\x0128\n" +
 	"\x04Pins\x120\n" +
-	"\x02Do\x12\x15.twinfs.v1.PinRequest\x1a\x13.twinfs.v1.PinReply2}\n" +
+	"\x02Do\x12\x15.twinfs.v1.PinRequest\x1a\x13.twinfs.v1.PinReply2\xbb\x01\n" +
 	"\x0eStoreDirectory\x125\n" +
 	"\x04List\x12\x15.twinfs.v1.RelayCheck\x1a\x16.twinfs.v1.KnownStores\x124\n" +
-	"\x04Maps\x12\x15.twinfs.v1.CentreUser\x1a\x15.twinfs.v1.CentreUserB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x04Maps\x12\x15.twinfs.v1.CentreUser\x1a\x15.twinfs.v1.CentreUser\x12<\n" +
+	"\x06Admits\x12\x1b.twinfs.v1.ClientCredential\x1a\x15.twinfs.v1.RelayCheckB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -904,23 +905,24 @@ func file_relay_proto_rawDescGZIP() []byte {
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_relay_proto_goTypes = []any{
-	(PinRequest_Step)(0), // 0: twinfs.v1.PinRequest.Step
-	(*Segment)(nil),      // 1: twinfs.v1.Segment
-	(*Forwarded)(nil),    // 2: twinfs.v1.Forwarded
-	(*RelayCheck)(nil),   // 3: twinfs.v1.RelayCheck
-	(*BlockRequest)(nil), // 4: twinfs.v1.BlockRequest
-	(*WholeBlock)(nil),   // 5: twinfs.v1.WholeBlock
-	(*Pin)(nil),          // 6: twinfs.v1.Pin
-	(*PinRequest)(nil),   // 7: twinfs.v1.PinRequest
-	(*PinReply)(nil),     // 8: twinfs.v1.PinReply
-	(*CentreUser)(nil),   // 9: twinfs.v1.CentreUser
-	(*KnownStores)(nil),  // 10: twinfs.v1.KnownStores
-	(*BlobID)(nil),       // 11: twinfs.v1.BlobID
-	(*Grant)(nil),        // 12: twinfs.v1.Grant
-	(*Copy)(nil),         // 13: twinfs.v1.Copy
-	(*Ref)(nil),          // 14: twinfs.v1.Ref
-	(*StoreInfo)(nil),    // 15: twinfs.v1.StoreInfo
-	(*Chunk)(nil),        // 16: twinfs.v1.Chunk
+	(PinRequest_Step)(0),     // 0: twinfs.v1.PinRequest.Step
+	(*Segment)(nil),          // 1: twinfs.v1.Segment
+	(*Forwarded)(nil),        // 2: twinfs.v1.Forwarded
+	(*RelayCheck)(nil),       // 3: twinfs.v1.RelayCheck
+	(*BlockRequest)(nil),     // 4: twinfs.v1.BlockRequest
+	(*WholeBlock)(nil),       // 5: twinfs.v1.WholeBlock
+	(*Pin)(nil),              // 6: twinfs.v1.Pin
+	(*PinRequest)(nil),       // 7: twinfs.v1.PinRequest
+	(*PinReply)(nil),         // 8: twinfs.v1.PinReply
+	(*CentreUser)(nil),       // 9: twinfs.v1.CentreUser
+	(*KnownStores)(nil),      // 10: twinfs.v1.KnownStores
+	(*BlobID)(nil),           // 11: twinfs.v1.BlobID
+	(*Grant)(nil),            // 12: twinfs.v1.Grant
+	(*Copy)(nil),             // 13: twinfs.v1.Copy
+	(*Ref)(nil),              // 14: twinfs.v1.Ref
+	(*StoreInfo)(nil),        // 15: twinfs.v1.StoreInfo
+	(*ClientCredential)(nil), // 16: twinfs.v1.ClientCredential
+	(*Chunk)(nil),            // 17: twinfs.v1.Chunk
 }
 var file_relay_proto_depIdxs = []int32{
 	11, // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
@@ -941,16 +943,18 @@ var file_relay_proto_depIdxs = []int32{
 	7,  // 15: twinfs.v1.Pins.Do:input_type -> twinfs.v1.PinRequest
 	3,  // 16: twinfs.v1.StoreDirectory.List:input_type -> twinfs.v1.RelayCheck
 	9,  // 17: twinfs.v1.StoreDirectory.Maps:input_type -> twinfs.v1.CentreUser
-	1,  // 18: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
-	3,  // 19: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
-	1,  // 20: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
-	3,  // 21: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
-	16, // 22: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
-	8,  // 23: twinfs.v1.Pins.Do:output_type -> twinfs.v1.PinReply
-	10, // 24: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
-	9,  // 25: twinfs.v1.StoreDirectory.Maps:output_type -> twinfs.v1.CentreUser
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
+	16, // 18: twinfs.v1.StoreDirectory.Admits:input_type -> twinfs.v1.ClientCredential
+	1,  // 19: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
+	3,  // 20: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
+	1,  // 21: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
+	3,  // 22: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
+	17, // 23: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
+	8,  // 24: twinfs.v1.Pins.Do:output_type -> twinfs.v1.PinReply
+	10, // 25: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
+	9,  // 26: twinfs.v1.StoreDirectory.Maps:output_type -> twinfs.v1.CentreUser
+	3,  // 27: twinfs.v1.StoreDirectory.Admits:output_type -> twinfs.v1.RelayCheck
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -962,6 +966,7 @@ func file_relay_proto_init() {
 		return
 	}
 	file_types_proto_init()
+	file_upkeep_proto_init()
 	file_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

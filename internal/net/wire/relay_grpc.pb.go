@@ -525,8 +525,9 @@ var Pins_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	StoreDirectory_List_FullMethodName = "/twinfs.v1.StoreDirectory/List"
-	StoreDirectory_Maps_FullMethodName = "/twinfs.v1.StoreDirectory/Maps"
+	StoreDirectory_List_FullMethodName   = "/twinfs.v1.StoreDirectory/List"
+	StoreDirectory_Maps_FullMethodName   = "/twinfs.v1.StoreDirectory/Maps"
+	StoreDirectory_Admits_FullMethodName = "/twinfs.v1.StoreDirectory/Admits"
 )
 
 // StoreDirectoryClient is the client API for StoreDirectory service.
@@ -538,6 +539,8 @@ type StoreDirectoryClient interface {
 	List(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*KnownStores, error)
 	// Maps says whether a centre has a number for a user.
 	Maps(ctx context.Context, in *CentreUser, opts ...grpc.CallOption) (*CentreUser, error)
+	// Admits fails if a relay's client has a credential that is revoked.
+	Admits(ctx context.Context, in *ClientCredential, opts ...grpc.CallOption) (*RelayCheck, error)
 }
 
 type storeDirectoryClient struct {
@@ -568,6 +571,16 @@ func (c *storeDirectoryClient) Maps(ctx context.Context, in *CentreUser, opts ..
 	return out, nil
 }
 
+func (c *storeDirectoryClient) Admits(ctx context.Context, in *ClientCredential, opts ...grpc.CallOption) (*RelayCheck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayCheck)
+	err := c.cc.Invoke(ctx, StoreDirectory_Admits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreDirectoryServer is the server API for StoreDirectory service.
 // All implementations should embed UnimplementedStoreDirectoryServer
 // for forward compatibility.
@@ -577,6 +590,8 @@ type StoreDirectoryServer interface {
 	List(context.Context, *RelayCheck) (*KnownStores, error)
 	// Maps says whether a centre has a number for a user.
 	Maps(context.Context, *CentreUser) (*CentreUser, error)
+	// Admits fails if a relay's client has a credential that is revoked.
+	Admits(context.Context, *ClientCredential) (*RelayCheck, error)
 }
 
 // UnimplementedStoreDirectoryServer should be embedded to have
@@ -591,6 +606,9 @@ func (UnimplementedStoreDirectoryServer) List(context.Context, *RelayCheck) (*Kn
 }
 func (UnimplementedStoreDirectoryServer) Maps(context.Context, *CentreUser) (*CentreUser, error) {
 	return nil, status.Error(codes.Unimplemented, "method Maps not implemented")
+}
+func (UnimplementedStoreDirectoryServer) Admits(context.Context, *ClientCredential) (*RelayCheck, error) {
+	return nil, status.Error(codes.Unimplemented, "method Admits not implemented")
 }
 func (UnimplementedStoreDirectoryServer) testEmbeddedByValue() {}
 
@@ -648,6 +666,24 @@ func _StoreDirectory_Maps_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreDirectory_Admits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClientCredential)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreDirectoryServer).Admits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreDirectory_Admits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreDirectoryServer).Admits(ctx, req.(*ClientCredential))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreDirectory_ServiceDesc is the grpc.ServiceDesc for StoreDirectory service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -662,6 +698,10 @@ var StoreDirectory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Maps",
 			Handler:    _StoreDirectory_Maps_Handler,
+		},
+		{
+			MethodName: "Admits",
+			Handler:    _StoreDirectory_Admits_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

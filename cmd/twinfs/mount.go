@@ -38,6 +38,7 @@ type mountFlags struct {
 	detach     bool
 	protect    bool
 	behind     bool
+	trusting   bool
 	place      string
 
 	cacheDir               string
@@ -108,6 +109,10 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// renames can both succeed. Turn it on only where the mount cannot run in its users' PID namespace. See
 	// journal/155-callers-that-cannot-be-seen.md.
 	flags.BoolVar(&f.options.AllowUnseen, "allow-unseen", false, "admit programs outside this mount's PID namespace, though it cannot tell them apart")
+	// This lets the commands work in a container that has its own network, and only part of the grid or a read-only bind; there
+	// is no gain to measure. It is off because they reach all that their user may, so the bind would confine nothing. Turn it on
+	// where users start their own containers, as with Apptainer. See journal/671-breaking-relays-containers-and-atimes.md.
+	flags.BoolVar(&f.trusting, "trust-containers", false, "let commands in any container reach all that their user may, beyond what is bound there")
 	// This lets tests reach the path of older kernels. It gains nothing, and is off because it slows writes. Turn it on
 	// only in tests. See journal/154-the-page-cache-returns.md.
 	flags.BoolVar(&f.options.OldKernel, "old-kernel", false, "for tests: write through the page cache, as before Linux 6.6")
@@ -182,6 +187,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	defer o.Engine.Close()
 	commands, err := agent.Start(agent.Options{
 		Dialer: dialer, Router: o.Router, Engine: o.Engine, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly, Dir: dir,
+		TrustContainers: f.trusting,
 	})
 	if err != nil {
 		return err

@@ -14,12 +14,16 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func TestCommandsWorkInARootlessContainerWithItsOwnNetwork(t *testing.T) {
+func needContainers(t *testing.T) {
 	probe := exec.Command("unshare", "-Urn", "true")
 	probe.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: localAda, Gid: localAda}}
 	if err := probe.Run(); err != nil {
 		gridtest.Skip(t, "it needs root, and namespaces for other users: %v", err)
 	}
+}
+
+func TestCommandsWorkInARootlessContainerWithItsOwnNetwork(t *testing.T) {
+	needContainers(t)
 	g, m, _, _ := startTwoCentres(t)
 	g.Run("centre", "map", "centre", "ada", fmt.Sprint(localAda), "--group")
 	here := g.AddMount(gridtest.South, "--credential=centre") // which has the new map
@@ -67,4 +71,26 @@ func TestAMountCallsOnlyASocketThatTheAskerMadeForIt(t *testing.T) {
 	refuses("another user's socket", socket.Fd())
 	succeed(t, unix.Fchownat(int(socket.Fd()), "", 0, -1, unix.AT_EMPTY_PATH))
 	succeed(t, ask(socket.Fd()))
+}
+
+func TestX4894AContainerGetsNoMoreOfTheMountThanItsBind(t *testing.T) {
+	needContainers(t)
+	g, m, here, _ := startTwoCentres(t)
+	trusting, local := g.AddMount(gridtest.South, "--credential=centre", "--trust-containers"), t.TempDir()
+	succeed(t, os.Chmod(local, 0o777))
+	m.expect(localAda, here+"/ada", "chmod 711 .; mkdir data; echo 42 >secret", ok)
+	// The container sees the mount only by its bind.
+	inside := func(top, part, options, script string, words ...string) {
+		t.Helper()
+		m.expect(localAda, local, fmt.Sprintf(`mkdir -p box; unshare -Urnm sh -ec 'mount --bind %[1]s%[2]s box; mount -o remount,bind,%[3]s box; mount -t tmpfs cover %[1]s; cd box; %[4]s'`,
+			top, part, options, script), words...)
+	}
+	const steal = "twinfs cp twinfs:/ada/secret ../stolen; cat ../stolen"
+	inside(here, "/ada/data", "rw", steal, failed, "--trust-containers")
+	inside(here, "/ada/data", "rw", "twinfs s3 key create", failed, "--trust-containers")
+	inside(here, "", "rw", steal, ok, "42")
+	inside(trusting, "/ada/data", "rw", steal, ok, "42")
+	m.expect(localAda, here, fmt.Sprintf(`unshare -Urnm sh -ec 'mount -o remount,bind,ro %[1]s; cd %[1]s; twinfs whoami'`, here), failed, "--trust-containers")
+	part := g.AddMount(gridtest.South, "--credential=centre", "--subdir=/ada/data")
+	m.expect(localAda, part, "unshare -Urn twinfs ls twinfs:/ada", failed, "--trust-containers")
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/agent"
@@ -69,7 +70,7 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 
 // agentXattr answers for an attribute that leads commands to the mount.
 func agentXattr(c *call, name string) ([]byte, error) {
-	return c.fs.agent.Xattr(c, agent.Process{PID: c.from.Pid, UID: c.from.Uid, GID: c.from.Gid}, name)
+	return c.fs.agent.Xattr(c, agent.Process{PID: c.from.Pid, UID: c.from.Uid, GID: c.from.Gid}, c.nodeID == fuse.FUSE_ROOT_ID, name)
 }
 
 func getStoredXattr(c *call, n *node, name string) ([]byte, error) {

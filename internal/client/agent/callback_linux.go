@@ -24,7 +24,8 @@ import (
 //  3. The mount opens the descriptor through /proc, and connects if it is a socket that the asker owns.
 //  4. The kernel says who is listening, just as it says who has connected. That must be the asker too.
 //
-// So /proc only finds the way. See journal/562-commands-in-a-container.md.
+// So /proc only finds the way. Commands reach all that their user may, so a container that has been shown less
+// than that is not called, unless the mount has been told to trust it. See journal/562-commands-in-a-container.md.
 
 const callBackPatience = 10 * time.Second
 
@@ -35,7 +36,11 @@ func (c *Client) haveMountCall(ctx context.Context) (net.Conn, error) {
 	}
 	defer listener.Close()
 	defer file.Close()
-	if _, err := unix.Getxattr(c.Mount.Dir, fmt.Sprint(callBackXattr, file.Fd()), make([]byte, 1)); err != nil {
+	dir := cmp.Or(ReadTable().wholeOf(c.Mount).Dir, c.Mount.Dir)
+	if _, err := unix.Getxattr(dir, fmt.Sprint(callBackXattr, file.Fd()), make([]byte, 1)); errors.Is(err, unix.EXDEV) {
+		return nil, errors.New("this container has its own network, and only part of the grid or a read-only bind; " +
+			"bind a mount of the whole grid, use the host's network, or ask for a mount with --trust-containers")
+	} else if err != nil {
 		return nil, fmt.Errorf("its socket is in another network, and it cannot call this process (%w); "+
 			"use the host's network, or a mount of this release that can see the container's processes", err)
 	}
@@ -73,10 +78,12 @@ func listenIn(parent string) (*net.UnixListener, *os.File, error) {
 }
 
 // callBack answers a question about callBackXattr, from a thread that the kernel has named.
-func (s *Server) callBack(ctx context.Context, from Process, attribute string) error {
+func (s *Server) callBack(ctx context.Context, from Process, ofTop bool, attribute string) error {
 	descriptor, err := strconv.ParseUint(strings.TrimPrefix(attribute, callBackXattr), 10, 31)
 	if err != nil {
 		return wire.Invalid
+	} else if !s.o.TrustContainers && (!ofTop || !s.showsAllTo(from)) {
+		return wire.CrossProject // for its errno
 	} else if !s.listener.admits(from.UID) {
 		return wire.AccessDenied
 	}
@@ -102,6 +109,23 @@ func (s *Server) callBack(ctx context.Context, from Process, attribute string) e
 		return wire.Errorf(wire.NotPermitted, "%v", err)
 	}
 	return nil
+}
+
+// showsAllTo reports whether a process has the whole grid, and can write there if the mount can.
+func (s *Server) showsAllTo(p Process) bool {
+	own, found := MountedOn(s.o.Dir)
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", p.PID)) // then it has nothing
+	return s.o.Root == "/" && found && parseTable(string(text)).wholeOf(own).Twinfs
+}
+
+// wholeOf returns a bind of all of a mount that is neither covered nor more restricted than the mount, or else the zero value.
+func (t Table) wholeOf(of Mount) Mount {
+	for _, m := range t {
+		if m.Twinfs && m.Device == of.Device && m.Bound == "/" && m.ReadOnly == m.allReadOnly && t.At(m.Dir).id == m.id {
+			return m
+		}
+	}
+	return Mount{}
 }
 
 func (l listener) call(ctx context.Context, path string, uid uint32) (net.Conn, error) {

@@ -13,4 +13,4 @@ func peerOf(*net.UnixConn) (localUser, error) { return localUser{}, errors.ErrUn
 
 func (*Client) haveMountCall(context.Context) (net.Conn, error) { return nil, errors.ErrUnsupported }
 
-func (*Server) callBack(context.Context, Process, string) error { return errors.ErrUnsupported }
+func (*Server) callBack(context.Context, Process, bool, string) error { return errors.ErrUnsupported }

@@ -45,6 +45,8 @@ type Options struct {
 	// AllowOther admits users other than the one who made the mount.
 	AllowOther bool
 	ReadOnly   bool
+	// TrustContainers serves those with a network of their own too, whatever part of the grid they are shown.
+	TrustContainers bool
 	// Dir is where the mount is.
 	Dir string
 }
@@ -113,15 +115,15 @@ func (a Address) Has(attribute string) bool {
 	return a.server != nil && strings.HasPrefix(attribute, SocketXattr)
 }
 
-// Xattr returns its value, for the thread that the kernel says is asking.
-func (a Address) Xattr(ctx context.Context, from Process, attribute string) ([]byte, error) {
+// Xattr returns its value, for the thread that the kernel says is asking, of the mount's top or of something below.
+func (a Address) Xattr(ctx context.Context, from Process, ofTop bool, attribute string) ([]byte, error) {
 	switch {
 	case attribute == SocketXattr:
 		return []byte(a.server.socket), nil
 	case attribute == SecretXattr:
 		return []byte(a.server.secret), nil
 	case strings.HasPrefix(attribute, callBackXattr):
-		return nil, a.server.callBack(ctx, from, attribute)
+		return nil, a.server.callBack(ctx, from, ofTop, attribute)
 	}
 	return nil, wire.NoAttribute
 }

@@ -86,7 +86,13 @@ For a mount's user, they are whole paths on that mount.
 		}
 		return f.finish()
 	})
-	return a.orOnMount(cmd, func(ctx context.Context, _ []string) (*agent.Client, error) { return a.agentOfPaths(ctx, starts) })
+	return a.orOnMount(cmd, func(ctx context.Context, _ []string) (*agent.Client, error) {
+		through, err := a.agentOfPaths(ctx, starts)
+		if through != nil {
+			through.Afresh = f.testsAtime
+		}
+		return through, err
+	})
 }
 
 // A finder is one run of find.

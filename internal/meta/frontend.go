@@ -431,6 +431,7 @@ func (f *frontend) change(c call) {
 func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 	told, toldLimit := f.driver.availability.Load(), admission.Limits{}
 	var toldSuccessors *auth.Successors
+	var toldSince int64
 	inCrowd := !c.Peer.Role.Server() // a store that was kept waiting would count as down
 	if inCrowd {
 		f.readers.turnstile.streams.Add(1)
@@ -461,6 +462,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			batch.Lease.Crowded = f.readers.turnstile.streams.Load() > crowdSize
 		}
 		batch.OldestProtocol = f.retirement.oldestForClients()
+		if since := f.retirement.readsSince.Load(); since != toldSince {
+			toldSince, batch.ReadsNotedSince = since, since
+		}
 		if now := f.successors(); now != toldSuccessors {
 			toldSuccessors, batch.Successors = now, now.Certificates
 		}
@@ -492,7 +496,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, replies []*wire.Reply) error {
 	for batch.Availability != nil || batch.Successors != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil ||
-		batch.EchoWanted || len(provisional)+len(replies) > 0 {
+		batch.EchoWanted || batch.ReadsNotedSince != 0 || len(provisional)+len(replies) > 0 {
 		batch.Provisional, provisional = split(provisional)
 		batch.Replies, replies = split(replies)
 		if err := stream.Send(batch); err != nil {

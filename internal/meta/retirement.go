@@ -26,7 +26,8 @@ type retirement struct {
 	database *metadb.DB
 	driver   *driver
 
-	committed atomic.Bool // the keys say that the old protocol is retired
+	committed  atomic.Bool  // the keys say that the old protocol is retired
+	readsSince atomic.Int64 // namespace.ReadsNotedSince, by the time that committed is set
 }
 
 // reconcile makes the latch and a primary's keys agree, if either knows of the retirement.
@@ -65,7 +66,8 @@ func (r *retirement) hear(from auth.Identity, oldest uint32) {
 func (r *retirement) oldestForClients() uint32 {
 	if !r.committed.Load() && r.latch.Retired() {
 		view := r.database.View(metadb.Committed)
-		if retired := gate.Retired(view); view.Close() == nil && retired {
+		if retired, since := gate.Retired(view), namespace.ReadsNotedSince(view); view.Close() == nil && retired {
+			r.readsSince.Store(since)
 			r.committed.Store(true)
 		}
 	}

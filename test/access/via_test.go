@@ -85,3 +85,26 @@ func TestATokenChangesRightsOnlyWithinItsScopes(t *testing.T) {
 	s.says(`"changed":2`, "chmod", "--json", "-R", "750", "/ada/modify")
 	s.says("scopes do not allow", "share", "/ada/modify", "--with", "bob") // no scope shows the grid's users
 }
+
+func TestATokensReadsAreNotedAndItLearnsNoOthersAges(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ada, old := w.ClientOf("ada", gridtest.North), time.Now().Add(-100*24*time.Hour)
+	succeed(t, ada.MkdirAll(t.Context(), "/ada/in", 0o755))
+	for _, name := range []string{"/ada/in/read", "/ada/in/cold", "/ada/outside"} {
+		succeed(t, ada.WriteFile(t.Context(), name, []byte("42"), 0o644))
+		succeed(t, ada.Chtimes(t.Context(), name, old, old))
+	}
+	s := w.shell(t, "BEARER_TOKEN="+w.issuer.Token(claims{"scope": "storage.read:/ada/in"}))
+	s.says("/ada/in/cold", "find", "/ada/in", "-atime", "+30")
+	s.says("scopes do not allow", "find", "/ada/outside", "-atime", "+30")
+	s.says("scopes do not allow", "du", "--by-age", "/ada")
+	s.says("42", "cat", "/ada/in/read")
+	gridtest.Eventually(t, "the read to be noted", func() error {
+		if found := w.Run("find", "/ada/in", "-type", "f", "-atime", "+30"); found != "/ada/in/cold\n" {
+			return errors.New("find prints " + found)
+		}
+		return nil
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -120,4 +121,29 @@ func TestX4881ACopyByTheStoresIsAReadOfItsSource(t *testing.T) {
 	must(t, os.Chtimes(dir+"/long", time.Now().Add(-hundredDays), time.Now().Add(-hundredDays)))
 	g.Run("cp", "twinfs:/d/long", "twinfs:/copy")
 	eventuallyFinds(t, g, "/d/cold\n", "-atime", "+30")
+}
+
+func TestX4892FindTakesNoAtimeFromAMountsCache(t *testing.T) {
+	gridtest.Long(t)
+	g := start(t)
+	makeOld(t, g.Mount(gridtest.North)+"/d", "input")
+	g.Run("quota", "set", "project", "/d", "--bytes", "1GiB")
+	g.Run("snapshot", "create", "/d", "s")
+	findOnMount := func(tests ...string) string {
+		cmd := exec.Command(gridtest.Binary(t), append([]string{"find", ".", "-type", "f"}, tests...)...)
+		cmd.Dir, cmd.Env = g.Mount(centre)+"/d", []string{"HOME=/nonexistent"} // it has no credential
+		found, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("find gave %v: %s", err, found)
+		}
+		return string(found)
+	}
+	gridtest.WantPhrases(t, findOnMount("-atime", "+30"), "input")
+	eventuallyAtMost(t, g, misses, 0, func() { findOnMount() })
+
+	gridtest.FileText(t, g.Mount(gridtest.South)+"/d/"+wire.SnapshotsDir+"/s/input")
+	eventuallyFinds(t, g, "", "-atime", "+30")
+	if found := findOnMount("-atime", "+30"); found != "" {
+		t.Errorf("a purge through the mount would delete %s", found)
+	}
 }

@@ -2,6 +2,7 @@ package upgrades
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -46,4 +47,28 @@ func TestFreezesAndAtimesBeginWithTheUpgradeAndOutlastARestore(t *testing.T) {
 		t.Errorf("removing a file of the immutable tree: %v", err)
 	}
 	u.Run("fsck")
+}
+
+func TestX4891AMountsCacheShowsNoOldFileAsUnreadOnceTheUpgradeIsFinished(t *testing.T) {
+	gridtest.NeedFUSE(t)
+	u := startUpgrade(t, "--mounts=0", "--stores=1")
+	c, old := u.Client(gridtest.North), time.Now().Add(-100*24*time.Hour)
+	gridtest.PutText(t, c, "/input", "read daily")
+	gridtest.Succeed(t, c.Chtimes(t.Context(), "/input", old, old))
+	u.restartWith(gridtest.Binary(t), gridtest.North, gridtest.South, gridtest.Witness)
+	u.WaitHealthy()
+	top := u.AddMount(gridtest.South)
+	unread := func() string { return gridtest.RunShell(t, top, "find . -type f -atime +30") }
+	for range 4 { // which caches it
+		gridtest.WantPhrases(t, unread(), "./input")
+	}
+	u.Run("finish-upgrade", "--force")
+	gridtest.Eventually(t, "the mount to hear of it", func() error {
+		if found := unread(); found != "" {
+			return errors.New("find still prints " + found)
+		}
+		return nil
+	})
+	gridtest.Succeed(t, os.Chtimes(top+"/input", old, old))
+	gridtest.WantPhrases(t, unread(), "./input")
 }

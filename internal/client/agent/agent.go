@@ -51,7 +51,9 @@ const (
 	foundStale = "found-stale"
 	// beforeChange is a parameter that makes a read refuse stale answers.
 	beforeChange = "before-change"
-	formatJSON   = "json"
+	// afresh is a parameter that keeps a read from the mount's cache.
+	afresh     = "afresh"
+	formatJSON = "json"
 )
 
 // A Session is what a mount says of itself, and of the user who asks.

@@ -26,7 +26,10 @@ const clientConnections = userConnections / 4
 // A Client calls the agent of one mount. It is safe for concurrent use.
 type Client struct {
 	Session
-	Mount  Mount
+	Mount Mount
+	// Afresh has the servers answer each Do, since a cached atime may be old. Set it before the Client is shared.
+	Afresh bool
+
 	socket string
 	secret string
 	web    *http.Client
@@ -135,6 +138,9 @@ func (c *Client) Status(ctx context.Context, asJSON bool) ([]byte, error) {
 
 // Do is metaclient.Router.Do, for the user of this process.
 func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	if c.Afresh {
+		return c.send(ctx, requestPath+"?"+afresh, request)
+	}
 	return c.send(ctx, requestPath, request)
 }
 

@@ -216,6 +216,8 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 		}
 	case r.URL.Query().Has(beforeChange) && req.Class() == wire.Read:
 		do = s.o.Router.DoBeforeChange
+	case r.URL.Query().Has(afresh) && req.Class() == wire.Read:
+		do, shown = s.o.Router.DoAfresh, true
 	default:
 		shown = true
 	}

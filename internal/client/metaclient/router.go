@@ -263,7 +263,7 @@ func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.
 	return r.reader.read(ctx, read, true)
 }
 
-// DoAfresh is Do for a read that a server must answer, as it is about where copies are.
+// DoAfresh is Do for a read that a server must answer, as it is about where copies are, or when files were read.
 func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
 	if err := r.leases.CommitNoticed(ctx, read); err != nil {
 		return nil, err

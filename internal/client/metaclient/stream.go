@@ -188,6 +188,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	if r.l.out != out {
 		return
 	}
+	if batch.ReadsNotedSince != 0 {
+		r.d.leases.reads.LearnSince(batch.ReadsNotedSince)
+	}
 	if batch.Lease != nil {
 		r.d.leases.receive(out, batch.Lease)
 	}

@@ -42,6 +42,7 @@ type Log struct {
 	known, older map[uint64]known // by inode
 	unsent       []read
 	lost         uint64
+	since        int64 // see LearnSince
 	lasting      []func()
 }
 
@@ -126,6 +127,13 @@ func (l *Log) Learn(noted []*wire.NotedRead) {
 	}
 }
 
+// LearnSince takes a server's word of when the grid began to note reads. Every file that was there counts as read then, and nothing is recalled.
+func (l *Log) LearnSince(since int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.since = since
+}
+
 // Atime returns that of some attributes of the present, which may have been cached before the file's last read.
 func (l *Log) Atime(a *wire.Attr) int64 {
 	if a.Mode&syscall.S_IFMT != syscall.S_IFREG || a.Snapshot != 0 || !wire.OnEarlierDay(a.Atime, time.Now().UnixNano()) {
@@ -135,6 +143,8 @@ func (l *Log) Atime(a *wire.Attr) int64 {
 	defer l.mu.Unlock()
 	if k, found := l.find(a); found && wire.OnEarlierDay(a.Atime, k.atime) {
 		return k.atime
+	} else if a.Ctime < l.since && wire.OnEarlierDay(a.Atime, l.since) {
+		return l.since
 	}
 	return a.Atime
 }

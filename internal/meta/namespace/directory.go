@@ -180,7 +180,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if dir.heldBy != 0 {
 		c.madeUnderHold = dir.ino
 	}
-	n.preserve(c.tx)
+	if n.preserve(c.tx); n.links > 0 {
+		c.carryReads(n, n.parent)
+	}
 	keepers := dir.ownKeepers(c.tx, nil)
 	c.tx.Put(entryKey(dir.ino, name), withStamp(codec.NewWriter(16).Ino(n.ino).Uint32(n.kind()>>12), keepers.Stamp()))
 	n.links++
@@ -208,9 +210,7 @@ func (c *call) detach(p place, why ending) error {
 		return err
 	}
 	n.preserve(c.tx)
-	if why == moved {
-		c.carryReads(n, p.dir.ino)
-	}
+	c.carryReads(n, p.dir.ino)
 	if n.isDir() {
 		if err := c.carryFreezes(n, why); err != nil {
 			return err

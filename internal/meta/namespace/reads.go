@@ -59,6 +59,9 @@ func BeginNotingReads(tx kv.Txn, since int64) {
 	}
 }
 
+// ReadsNotedSince returns what BeginNotingReads was given, or zero.
+func ReadsNotedSince(r kv.Reader) int64 { return loadNoting(r.Get).since }
+
 // readsAbove remembers, for one call, what holds for the files of the directory that it last asked about.
 type readsAbove struct {
 	noting
@@ -123,11 +126,18 @@ func (c *call) atimeOf(n *inode, dir uint64) int64 {
 	return own
 }
 
-// carryReads is for an inode that is being moved from a directory, and would otherwise lose what holds below that.
+// carryReads is for an inode that is leaving a directory or gaining a name, and would otherwise lose what holds below that.
 func (c *call) carryReads(n *inode, from uint64) {
 	if n.isDir() {
 		n.reading.at = max(n.reading.at, c.lastEntered(from))
 	} else if shown := c.atimeOf(n, from); shown != n.ownAtime() {
+		n.reading = reading{at: shown}
+	}
+}
+
+// restoreReads is for a file that has been given the atime of a snapshot's, which leaves out its reads.
+func (c *call) restoreReads(n, then *inode) {
+	if shown := c.atimeOf(then, then.parent); n.kind() == typeFile && shown > n.ownAtime() {
 		n.reading = reading{at: shown}
 	}
 }

@@ -138,3 +138,39 @@ func TestAnAgeSurveyAddsUpWhatItsCallerCanList(t *testing.T) {
 	equal(t, "the totals", fmt.Sprint(totals, unreadable), fmt.Sprintf("map[/p 1000 1:3 /p 1001 3:%d] 1", 2*(surveyedAtOnce+1)))
 	member.refused(wire.Changed, &wire.AgeSurvey{Dir: member.ref(""), Parts: [][]byte{[]byte("forged")}})
 }
+
+func TestX4893AFileKeepsItsTreesReadingUnderAnotherName(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	owner.create("p/in", typeDir|0o755)
+	for _, name := range []string{"p/in/linked", "p/in/older"} {
+		owner.setText(name, "x")
+	}
+	owner.ok(owner.linkOf("p/in/older", "p/older"))
+	owner.must(owner.tryFreeze("p/in"))
+	root.env.Now += 50 * fullDay
+	owner.enter(owner.stat("p/in").FrozenRef())
+	owner.ok(owner.freezeOf("p/in", wire.FreezeChange_THAW))
+	root.env.Now += 2 * fullDay
+	owner.ok(owner.linkOf("p/in/linked", "p/linked"))
+	for _, e := range owner.ok(&wire.ReadDir{Dir: owner.ref("p"), Attrs: true}).Entries {
+		if string(e.Name) == "linked" {
+			equal(t, "the days that a listing shows", root.env.Now/fullDay-e.Attr.Atime/fullDay, 2)
+		}
+	}
+	for _, name := range []string{"linked", "older"} {
+		owner.ok(owner.removeOf("p/in/"+name, false))
+		owner.wantUnread("p/"+name, 2)
+	}
+}
+
+func TestX4893ARestoredCopyKeepsItsLastReading(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	owner.setText("p/f", "")
+	root.env.Now += 50 * fullDay
+	owner.report(owner.readOf("p/f", 3*fullDay))
+	owner.snap("s")
+	owner.ok(owner.renameOf("p/f", "p/moved"))
+	owner.restoreFromS("")
+	equal(t, "that it is a copy", owner.stat("p/f").Ino != owner.stat("p/moved").Ino, true)
+	owner.wantUnread("p/f", 3)
+}

@@ -418,6 +418,7 @@ func (r *restoration) hasLooks(n *inode, l looks) bool {
 // finishWith leaves a directory's choice of write-behind as it is.
 func (r *restoration) finishWith(n *inode, l looks) error {
 	n.mode, n.uid, n.gid, n.access, n.defaults, n.atime, n.mtime = l.mode, l.uid, l.gid, l.access, l.defaults, l.atime, l.mtime
+	r.restoreReads(n, l.inode)
 	if len(l.xattrs) > 0 || n.hasXattrs {
 		if err := r.storeXattrs(n, l.xattrs); err != nil {
 			return err

@@ -415,9 +415,10 @@ type Replies struct {
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
 	// as it does while a crowd is waiting. Pings would only add to its work.
 	KeepAliveStretch int64    `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
-	Unheard          bool     `protobuf:"varint,39,opt,name=unheard,proto3" json:"unheard,omitempty"`                                      // the primary has lately had nothing from the client, so this batch does not show that it could
-	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"`                                 // the certificates of machines that have replaced others: first, and on a change
-	OldestProtocol   uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the server still speaks; see package gate
+	Unheard          bool     `protobuf:"varint,39,opt,name=unheard,proto3" json:"unheard,omitempty"`                                           // the primary has lately had nothing from the client, so this batch does not show that it could
+	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"`                                      // the certificates of machines that have replaced others: first, and on a change
+	OldestProtocol   uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"`      // that the server still speaks; see package gate
+	ReadsNotedSince  int64    `protobuf:"varint,230,opt,name=reads_noted_since,json=readsNotedSince,proto3" json:"reads_noted_since,omitempty"` // when an upgraded grid began to note reads: first, and on a change
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -546,6 +547,13 @@ func (x *Replies) GetSuccessors() [][]byte {
 func (x *Replies) GetOldestProtocol() uint32 {
 	if x != nil {
 		return x.OldestProtocol
+	}
+	return 0
+}
+
+func (x *Replies) GetReadsNotedSince() int64 {
+	if x != nil {
+		return x.ReadsNotedSince
 	}
 	return 0
 }
@@ -6081,7 +6089,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
 	"\twithdrawn\x18P \x03(\x04R\twithdrawn\x12(\n" +
 	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12\x15\n" +
-	"\x05clock\x18\x83\x03 \x01(\x03R\x05clockJ\x04\b\x02\x10\x03\"\xbb\x04\n" +
+	"\x05clock\x18\x83\x03 \x01(\x03R\x05clockJ\x04\b\x02\x10\x03\"\xe8\x04\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -6099,7 +6107,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xee\x04\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12+\n" +
+	"\x11reads_noted_since\x18\xe6\x01 \x01(\x03R\x0freadsNotedSinceJ\x04\b\x03\x10\x04\"\xee\x04\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

@@ -82,6 +82,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.KeepAliveStretch = m.KeepAliveStretch
 	r.Unheard = m.Unheard
 	r.OldestProtocol = m.OldestProtocol
+	r.ReadsNotedSince = m.ReadsNotedSince
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -2312,6 +2313,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		return false
 	}
 	if this.OldestProtocol != that.OldestProtocol {
+		return false
+	}
+	if this.ReadsNotedSince != that.ReadsNotedSince {
 		return false
 	}
 	if len(this.FilesOpened) != len(that.FilesOpened) {
@@ -6122,6 +6126,13 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.ReadsNotedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadsNotedSince))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.OldestProtocol != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
@@ -12570,6 +12581,9 @@ func (m *Replies) SizeVT() (n int) {
 	if m.OldestProtocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
 	}
+	if m.ReadsNotedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadsNotedSince))
+	}
 	if len(m.FilesOpened) > 0 {
 		l = 0
 		for _, e := range m.FilesOpened {
@@ -15776,6 +15790,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsNotedSince", wireType)
+			}
+			m.ReadsNotedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadsNotedSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

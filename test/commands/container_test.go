@@ -74,6 +74,7 @@ func TestAMountCallsOnlyASocketThatTheAskerMadeForIt(t *testing.T) {
 }
 
 func TestX4894AContainerGetsNoMoreOfTheMountThanItsBind(t *testing.T) {
+	gridtest.Long(t)
 	needContainers(t)
 	g, m, here, _ := startTwoCentres(t)
 	trusting, local := g.AddMount(gridtest.South, "--credential=centre", "--trust-containers"), t.TempDir()

@@ -106,6 +106,7 @@ func TestAPinnedTreeIsReadWithoutTheSites(t *testing.T) {
 }
 
 func TestX4895ARevokedCredentialCannotSeeOrReleasePins(t *testing.T) {
+	gridtest.Long(t)
 	g, m, here, _ := startTwoCentres(t, "--relays=2")
 	g.WaitHealthy()
 	m.expect(localAda, here+"/ada", "mkdir set; twinfs warm --centre set", ok)

@@ -50,6 +50,7 @@ func TestFreezesAndAtimesBeginWithTheUpgradeAndOutlastARestore(t *testing.T) {
 }
 
 func TestX4891AMountsCacheShowsNoOldFileAsUnreadOnceTheUpgradeIsFinished(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.NeedFUSE(t)
 	u := startUpgrade(t, "--mounts=0", "--stores=1")
 	c, old := u.Client(gridtest.North), time.Now().Add(-100*24*time.Hour)

@@ -6,7 +6,7 @@ No byte was lost or served wrong. Four faults made a file that was in use look c
 | | |
 |---|---|
 | [X4891](bugs/X4891-cached-files-look-unread-after-the-upgrade.md) | after the upgrade, a mount showed all that it had cached as unread |
-| [X4890](bugs/X4890-a-copy-within-the-grid-is-no-read.md) | a copy that the stores make was no read |
+| [X4881](bugs/X4881-a-copy-by-the-stores-leaves-the-atime.md) | a copy that the stores make was no read; another tester found it too |
 | [X4892](bugs/X4892-find-takes-atimes-from-a-mounts-cache.md) | `twinfs find` with no credential missed reads in snapshots |
 | [X4893](bugs/X4893-a-file-loses-its-trees-reading.md) | links and restores dropped reads |
 | [X4894](bugs/X4894-a-container-reaches-beyond-its-bind.md) | a container reached beyond its bind |

@@ -221,22 +221,28 @@ def sqlite(dirs: list[Path]) -> None:
         for total in range(2, 12):
             writer.execute("insert into t values (1)")
             assert reader.execute("select sum(x) from t").fetchall() == [(total,)]
+    sh("mkdir fixed; cp db fixed; $TWINFS immutable on fixed > /dev/null", dirs[0])
+    reader = sqlite3.connect(dirs[0] / "fixed/db")
+    with timed("100 queries in an immutable tree", seconds):
+        assert all(reader.execute("select sum(x) from t").fetchall() == [(11,)] for _ in range(100))
 
 
 def records(dirs: list[Path]) -> None:
-    """Four ranks on each machine write interleaved records of one file."""
-    count = 4 * MACHINES
-    for kind, rounds in ("uneven", 150), ("even", 300):
+    """Ranks on each machine write interleaved records of one file. Some pause after each, as if to compute the next."""
+    for kind, on_each, pause in ("uneven", 4, 0), ("uneven", 4, 0.0002), ("uneven", 16, 0), ("even", 4, 0):
+        count, rounds = on_each * MACHINES, 300 if kind == "even" else 600 // on_each
         lengths = [random.randrange(23_504, 70_512, 8) if kind == "uneven" else 47_008 for _ in range(count * rounds)]
         offsets = [0, *itertools.accumulate(lengths)]
         save(dirs[0] / kind, b"")
 
-        def work(r: int, kind: str = kind, lengths: list[int] = lengths, offsets: list[int] = offsets) -> None:
+        def work(r: int, kind: str = kind, lengths: list[int] = lengths, offsets: list[int] = offsets, count: int = count, pause: float = pause) -> None:
             with open(dirs[r % MACHINES] / kind, "r+b", buffering=0) as f:
                 for i in range(r, len(lengths), count):
                     os.pwrite(f.fileno(), i.to_bytes(8) * (lengths[i] // 8), offsets[i])
+                    if pause:
+                        time.sleep(pause)
 
-        with timed(f"{count} ranks write {kind} records", lambda took, size=offsets[-1]: f"{size / took / 1e6:.0f} MB/s"):
+        with timed(f"{count} ranks write {kind} records, pausing {pause * 1000} ms", lambda took, size=offsets[-1]: f"{size / took / 1e6:.0f} MB/s"):
             ranks(count, work)
         with open(dirs[0] / kind, "rb") as f:
             assert all(f.read(length) == i.to_bytes(8) * (length // 8) for i, length in enumerate(lengths))

@@ -1,11 +1,12 @@
 #!/bin/bash
 # Times what an ordinary user does at a centre that is 9 ms from both sites, on a new grid in $TMPDIR. It needs root.
 #
-#   test/measure/centre.sh TWINFS rights|epochs|relay...
+#   test/measure/centre.sh TWINFS rights|epochs|relay|crowd...
 #
 # rights  changes the rights of 100,000 files, in directories of uneven sizes
 # epochs  reads 2.5 GB of files in two random orders, through a mount that caches a tenth of that, and checks every byte
 # relay   counts a relay's processor time, for a file that fits its memory and for one that does not
+# crowd   has $READERS clients read one file of 200 MiB at once, each with its own connections and cache, and checks every byte
 set -eu
 twinfs=$(realpath "$1")
 shift
@@ -38,7 +39,7 @@ timed() {
 	local began fetched served used
 	fetched=$(relays twinfs_relay_fetched_bytes_total) served=$(relays twinfs_relay_served_bytes_total) used=$(relays process_cpu_seconds_total)
 	began=$EPOCHREALTIME
-	ada "$2" >/dev/null
+	"${3:-ada}" "$2" >/dev/null
 	echo "$began $EPOCHREALTIME $fetched $(relays twinfs_relay_fetched_bytes_total) $served $(relays twinfs_relay_served_bytes_total) $used $(relays process_cpu_seconds_total)" |
 		awk -v what="$1" '{ printf "%s: %.2f s", what, $2 - $1 }
 			$4 + $6 > $3 + $5 { printf "; relays fetched %.1f MB", ($4 - $3) / 1e6 }
@@ -97,11 +98,21 @@ relay() {
 	done
 }
 
+crowd() {
+	local count=${READERS:-48}
+	head -c 200M /dev/urandom >"$work/input"
+	ada "twinfs cp $work/input input" >/dev/null 2>&1
+	# shellcheck disable=SC2016 # for the inner shell
+	readers() { seq "$count" | xargs -P0 -n1 bash -o pipefail -c 'twinfs --credential centre cat /ada/input | cmp - "$0"' "$work/input"; }
+	timed "$count readers" "" readers
+}
+
 for part; do
 	case $part in
 	rights) rights ;;
 	epochs) epochs ;;
 	relay) relay ;;
+	crowd) crowd ;;
 	*) echo "there is no part $part" >&2 && exit 2 ;;
 	esac
 done

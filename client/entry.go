@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -112,6 +113,14 @@ func (e *Entry) Xattr(ctx context.Context, attribute string) (value []byte, err 
 		return nil, flagged(wire.NoAttribute, e.at.stale)
 	}
 	return e.xattr(ctx, []byte(attribute))
+}
+
+// FoundACL returns the access ACL that the file had when it was found, or later, as Xattr would. A short one costs no request.
+func (e *Entry) FoundACL(ctx context.Context) ([]byte, error) {
+	if list := e.info.attr.GetAccessAcl(); len(list) > 0 {
+		return bytes.Clone(list), nil
+	}
+	return e.Xattr(ctx, acl.AccessXattr)
 }
 
 func (e *Entry) xattr(ctx context.Context, name []byte) ([]byte, error) {

@@ -90,18 +90,20 @@ func isSymlink(e *client.Entry) bool { return e.Info().Type() == fs.ModeSymlink 
 type acls struct{ access, defaults acl.List }
 
 func readACLs(ctx context.Context, e *client.Entry) (a acls, err error) {
-	if a.access, err = readACL(ctx, e, acl.AccessXattr); a.access == nil {
+	if a.access, err = parseACL(e.FoundACL(ctx)); a.access == nil {
 		a.access = acl.OfMode(uint32(e.Info().Mode().Perm()))
 	}
 	if err == nil && e.Info().IsDir() {
-		a.defaults, err = readACL(ctx, e, acl.DefaultXattr)
+		a.defaults, err = parseACL(e.Xattr(ctx, acl.DefaultXattr))
 	}
 	return a, err
 }
 
-func readACL(ctx context.Context, e *client.Entry, name string) (acl.List, error) {
-	value, err := readXattr(ctx, e, name)
-	if err != nil {
+// parseACL takes the answer to a question about one. It returns nil if the file has none.
+func parseACL(value []byte, err error) (acl.List, error) {
+	if errors.Is(err, syscall.ENODATA) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return acl.Parse(value)

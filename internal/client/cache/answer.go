@@ -155,6 +155,8 @@ func InferXattrs(a *wire.Attr, q wire.Question, name string) *wire.Reply {
 		return new(wire.Reply)
 	case q == wire.AsksXattr && !a.HasXattrs && needsNoRight(name):
 		return noAttribute
+	case q == wire.AsksXattr && name == acl.AccessXattr && len(a.AccessAcl) > 0:
+		return &wire.Reply{Data: a.AccessAcl}
 	}
 	return nil
 }

@@ -414,6 +414,9 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 	c.showFreeze(n, attr)
 	switch n.kind() {
 	case typeFile:
+		if n.access != nil && len(n.access) <= mostShownEntries && attr.Snapshot == 0 && !c.who.Anonymous && c.env.Peer.Scopes == nil {
+			attr.AccessAcl = n.access.Xattr()
+		}
 		var err error
 		if attr.Era, err = c.era(n); err != nil {
 			return nil, err

@@ -242,6 +242,7 @@ func (f fallback) update(attr *wire.Attr) {
 			continue
 		}
 		attr.Mode, attr.Uid, attr.Gid, attr.Atime, attr.HasXattrs = n.mode, n.uid, n.gid, n.ownAtime(), n.hasXattrs || n.access != nil
+		attr.AccessAcl = nil
 		attr.Nlink = cmp.Or(n.links, attr.Nlink) // one that stands in for its successor has a name
 		if value, _ := state.Get(key(notedTable, n.ino, nil)); len(value) > 0 {
 			r := codec.NewReader(value)

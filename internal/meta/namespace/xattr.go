@@ -160,6 +160,9 @@ func (n *inode) aclNamed(name []byte) *acl.List {
 	return nil
 }
 
+// mostShownEntries bounds an ACL that comes with a file's attributes, which spares setfacl -R and shares a request for each file.
+const mostShownEntries = 16
+
 func (c *call) getXattr(op *wire.GetXattr) error {
 	if string(op.GetName()) == wire.WriteBehindXattr {
 		return c.showChoice(op.File)

@@ -465,6 +465,7 @@ type Attr struct {
 	Ctime      int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
 	Generation uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
 	HasXattrs  bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
+	AccessAcl  []byte                 `protobuf:"bytes,220,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"` // what GetXattr would give for it; a server may leave it out, so none says nothing
 	Unsaved    bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
 	Digests    []*Digest              `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"`                      // those known of this generation, if the caller may read it
 	// Zero, unless the generation is from before the last forced promotion or restore, which this
@@ -609,6 +610,13 @@ func (x *Attr) GetHasXattrs() bool {
 		return x.HasXattrs
 	}
 	return false
+}
+
+func (x *Attr) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
 }
 
 func (x *Attr) GetUnsaved() bool {
@@ -1966,7 +1974,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
 	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\x12#\n" +
-	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xd6\x04\n" +
+	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xf6\x04\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1985,7 +1993,9 @@ const file_types_proto_rawDesc = "" +
 	"generation\x18\r \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
+	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x1e\n" +
+	"\n" +
+	"access_acl\x18\xdc\x01 \x01(\fR\taccessAcl\x12\x18\n" +
 	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x10\n" +
 	"\x03era\x18\x11 \x01(\x04R\x03era\x12\x1a\n" +

@@ -109,6 +109,11 @@ func (m *Attr) CloneVT() *Attr {
 	r.FrozenSignature = m.FrozenSignature
 	r.Thawed = m.Thawed
 	r.Narrowed = m.Narrowed
+	if rhs := m.AccessAcl; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AccessAcl = tmpBytes
+	}
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -719,6 +724,9 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		}
 	}
 	if this.Narrowed != that.Narrowed {
+		return false
+	}
+	if string(this.AccessAcl) != string(that.AccessAcl) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1523,6 +1531,15 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AccessAcl) > 0 {
+		i -= len(m.AccessAcl)
+		copy(dAtA[i:], m.AccessAcl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessAcl)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Narrowed {
 		i--
@@ -2962,6 +2979,10 @@ func (m *Attr) SizeVT() (n int) {
 	if m.Narrowed {
 		n += 3
 	}
+	l = len(m.AccessAcl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4284,6 +4305,40 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Narrowed = bool(v != 0)
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessAcl", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessAcl = append(m.AccessAcl[:0], dAtA[iNdEx:postIndex]...)
+			if m.AccessAcl == nil {
+				m.AccessAcl = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

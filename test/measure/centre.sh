@@ -39,7 +39,7 @@ timed() {
 	local began fetched served used
 	fetched=$(relays twinfs_relay_fetched_bytes_total) served=$(relays twinfs_relay_served_bytes_total) used=$(relays process_cpu_seconds_total)
 	began=$EPOCHREALTIME
-	"${3:-ada}" "$2" >/dev/null
+	ada "$2" >/dev/null
 	echo "$began $EPOCHREALTIME $fetched $(relays twinfs_relay_fetched_bytes_total) $served $(relays twinfs_relay_served_bytes_total) $used $(relays process_cpu_seconds_total)" |
 		awk -v what="$1" '{ printf "%s: %.2f s", what, $2 - $1 }
 			$4 + $6 > $3 + $5 { printf "; relays fetched %.1f MB", ($4 - $3) / 1e6 }
@@ -102,9 +102,8 @@ crowd() {
 	local count=${READERS:-48}
 	head -c 200M /dev/urandom >"$work/input"
 	ada "twinfs cp $work/input input" >/dev/null 2>&1
-	# shellcheck disable=SC2016 # for the inner shell
-	readers() { seq "$count" | xargs -P0 -n1 bash -o pipefail -c 'twinfs --credential centre cat /ada/input | cmp - "$0"' "$work/input"; }
-	timed "$count readers" "" readers
+	chmod -R a+rX "$work/grid" # so that each can use the centre's credential, as a machine's mount would
+	timed "$count readers" "cd /; seq $count | xargs -P0 -n1 bash -o pipefail -c 'twinfs --config $TWINFS_CONFIG --credential centre cat /ada/input | cmp - $work/input'"
 }
 
 for part; do

@@ -225,7 +225,7 @@ func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
 	described := &wire.Availability{
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, Saves: st.Saves, LeftOut: st.LeftOut, Marooned: st.Marooned,
-		InlineLimit: inline.Small, MiddlingLimit: inline.Middling, Full: st.Full,
+		InlineLimit: inline.Small, MiddlingLimit: inline.Middling, InlineBurst: inline.Burst, Full: st.Full,
 		Lagging:         st.Lagging,
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}

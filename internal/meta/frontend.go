@@ -456,7 +456,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		batch.Unheard = batch.KeepAliveStretch == 0 && f.driver.primary.Load() != nil && c.isUnheard(batch.Stamp)
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimits() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
-			toldLimit = admission.Limits{Small: batch.Availability.InlineLimit, Middling: batch.Availability.MiddlingLimit}
+			toldLimit = admission.Limits{Small: batch.Availability.InlineLimit, Middling: batch.Availability.MiddlingLimit, Burst: batch.Availability.InlineBurst}
 		}
 		if batch.Lease != nil {
 			batch.Lease.Crowded = f.readers.turnstile.streams.Load() > crowdSize

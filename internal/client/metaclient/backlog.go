@@ -24,6 +24,8 @@ const (
 	drainPeriod, promptChange = 250 * time.Millisecond, 500 * time.Millisecond
 	// One long change that took under swiftChange shows that the path would carry twice as much in a moment. That is believed for swiftLasts.
 	swiftChange, swiftLasts = 100 * time.Millisecond, 10 * time.Second
+	// inlineShare is the share of the room that inline saves may fill, once that is more than the primary's burst.
+	inlineShare = 4
 )
 
 // ErrBacklog refuses a save that would take a deferred creation or deferred attributes into a backlog.
@@ -46,6 +48,17 @@ func (b *backlog) hasRoom(more int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.bytes+more <= b.room()
+}
+
+// inlineLimit narrows the primary's limit to what is left of its burst, or of what has lately been committed in a
+// few round trips. The limit follows the load only once that has arrived, and by then a job's first saves have all been sent.
+func (b *backlog) inlineLimit(limit, burst int) int {
+	if burst == 0 {
+		return limit
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return min(limit, max(max(burst, b.room()/inlineShare)-b.bytes, wire.TinyInline))
 }
 
 func (b *backlog) room() int {

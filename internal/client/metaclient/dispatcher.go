@@ -91,6 +91,7 @@ type dispatcher struct {
 	epoch         atomic.Uint64 // likewise
 	inlineLimit   atomic.Uint32 // likewise
 	middlingLimit atomic.Uint32 // likewise
+	inlineBurst   atomic.Uint32 // likewise
 	wake          wait.Notifier // tells the watcher that calls are waiting
 	workers       sync.WaitGroup
 

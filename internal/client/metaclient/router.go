@@ -362,8 +362,11 @@ func (r *Router) Sites() wire.Sites { return wire.Sites(r.dispatcher.sites.Load(
 // Epoch returns that of the last primary that was heard from.
 func (r *Router) Epoch() uint64 { return r.dispatcher.epoch.Load() }
 
-// InlineLimit returns how many bytes may go inline in a save, as a primary last said.
-func (r *Router) InlineLimit() int64 { return int64(r.dispatcher.inlineLimit.Load()) }
+// InlineLimit returns how many bytes may go inline in a save that sets out now.
+func (r *Router) InlineLimit() int64 {
+	d := r.dispatcher
+	return int64(d.backlog.inlineLimit(int(d.inlineLimit.Load()), int(d.inlineBurst.Load())))
+}
 
 // MiddlingLimit is InlineLimit for a longer save that gains a round trip by going inline. It is zero unless the primary has room to spare.
 func (r *Router) MiddlingLimit() int64 { return int64(r.dispatcher.middlingLimit.Load()) }

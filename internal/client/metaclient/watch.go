@@ -19,6 +19,7 @@ func (d *dispatcher) reconsider(now time.Time) {
 		}
 		d.inlineLimit.Store(primary.availability.InlineLimit)
 		d.middlingLimit.Store(primary.availability.MiddlingLimit)
+		d.inlineBurst.Store(primary.availability.InlineBurst)
 	}
 	d.servers.noteOutages(now)
 	if d.servers.needsPathFinder() != nil {

@@ -10,10 +10,13 @@
 // Why it is built this way:
 //   - journal/044-inline-data.md
 //   - journal/613-one-stall-and-other-loose-ends.md
+//   - journal/622-a-jobs-first-wave.md
 package admission
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +28,6 @@ import (
 const (
 	// Tick is how often Adjust is due.
 	Tick = 25 * time.Millisecond
-	// tinyInline is the size that goes inline whatever the load: it costs the journal less
-	// than the record of its copies would.
-	tinyInline = 256
 	// destageBacklog is how many bytes may await destaging before admission control narrows.
 	destageBacklog = catalog.MaxInlineBytes / 8
 
@@ -67,7 +67,8 @@ type Controller struct {
 	tuning config.Tuning
 
 	limit atomic.Int64 // what clients are told
-	shut  atomic.Bool  // inline bytes are refused
+	burst atomic.Uint32
+	shut  atomic.Bool // inline bytes are refused
 
 	middling middling
 
@@ -94,7 +95,15 @@ func New(t config.Tuning) *Controller {
 	v := &Controller{tuning: t, afforded: float64(t.InlineRate), lastCut: -aloneTicks}
 	v.fit(0)
 	v.limit.Store(v.most)
+	v.shareBurst(1)
 	return v
+}
+
+// shareBurst divides a tick's bytes among the clients. When a job starts, all its writers send a save before the limit can move.
+// The clients are rounded up to a power of two, since each is told of every change.
+func (v *Controller) shareBurst(clients int) {
+	share := int64(float64(v.tuning.InlineRate)*Tick.Seconds()) >> bits.Len(uint(max(clients, 1)-1))
+	v.burst.Store(uint32(min(max(share, catalog.MaxInline), math.MaxUint32)))
 }
 
 // fit narrows admission control to a link that is full at the given rate. Zero is one that has
@@ -103,7 +112,7 @@ func New(t config.Tuning) *Controller {
 func (v *Controller) fit(linkRate float64) {
 	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), v.afforded
 	if linkRate > 0 {
-		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, linkRate/16)
+		v.most, v.rate = min(v.most, max(int64(linkRate/8000), wire.TinyInline)), min(v.rate, linkRate/16)
 	}
 }
 
@@ -191,11 +200,13 @@ type Conditions struct {
 	Undestaged   uint64  // bytes that have ridden, and are not yet on the stores
 	CanDestage   bool    // there are stores to take them
 	FullLinkRate float64 // bytes a second; zero while the link has room
+	Clients      int     // that could begin to save
 }
 
 // Adjust moves the limit a step, given what has happened since the last.
 func (v *Controller) Adjust(elapsed time.Duration, c Conditions) {
 	v.fit(c.FullLinkRate)
+	v.shareBurst(c.Clients)
 	inlineNow := float64(v.inlined.Swap(0)) / elapsed.Seconds()
 	v.offeredRate += (float64(v.offered.Swap(0))/elapsed.Seconds() - v.offeredRate) / 4
 	v.inlineRate += (inlineNow - v.inlineRate) / 4
@@ -214,7 +225,7 @@ func (v *Controller) Adjust(elapsed time.Duration, c Conditions) {
 	case v.calm >= calmTicks && (v.offeredRate <= v.rate || 2*v.inlineRate < allowed):
 		limit, v.calm = limit*2, 0
 	}
-	v.limit.Store(min(max(limit, tinyInline), v.most))
+	v.limit.Store(min(max(limit, wire.TinyInline), v.most))
 	v.shut.Store(!c.CanDestage || v.most == 0)
 	idle := limit >= v.most && !queued && c.FullLinkRate == 0 && v.offeredRate < v.rate/lightShare && c.Undestaged < destageBacklog/2
 	v.middling.adjust(elapsed, idle && v.tuning.InlineMiddling, v.rate)
@@ -227,3 +238,9 @@ func (v *Controller) Limit() uint32 {
 	}
 	return uint32(v.limit.Load())
 }
+
+// Limits are what clients are told: Limit, MiddlingLimit, and wire.Availability's InlineBurst.
+type Limits struct{ Small, Middling, Burst uint32 }
+
+// Limits returns them.
+func (v *Controller) Limits() Limits { return Limits{v.Limit(), v.MiddlingLimit(), v.burst.Load()} }

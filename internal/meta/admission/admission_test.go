@@ -104,3 +104,12 @@ func TestACutOfTheRateLastsOnlyIfTheStallsComeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsShareATicksBytes(t *testing.T) {
+	v := New(config.Tuning{InlineBytes: 64 << 10, InlineRate: int64(time.Second/Tick) << 22})
+	for clients, want := range map[int]uint32{0: 4 << 20, 1: 4 << 20, 3: 1 << 20, 4: 1 << 20, 10_000: 128 << 10} {
+		if v.Adjust(Tick, Conditions{Clients: clients}); v.Limits().Burst != want {
+			t.Errorf("each of %d clients may send %d bytes", clients, v.Limits().Burst)
+		}
+	}
+}

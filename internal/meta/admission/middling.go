@@ -43,6 +43,3 @@ func (v *Controller) MiddlingLimit() uint32 {
 	}
 	return MostMiddling
 }
-
-// Limits are a Controller's Limit and MiddlingLimit.
-type Limits struct{ Small, Middling uint32 }

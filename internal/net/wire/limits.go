@@ -30,6 +30,8 @@ const (
 	// pings never wait behind its changes.
 	ChangeWindow = 48 << 20
 	ChangeCost   = 4 << 10
+	// TinyInline is the size that goes inline whatever the load: it costs the journal less than the record of its copies would.
+	TinyInline = 256
 	// StateXattrs starts the names of the extended attributes that show a file's state.
 	// A mount answers them itself, and the namespace refuses to store them.
 	StateXattrs = "user.twinfs."

@@ -572,7 +572,10 @@ type Availability struct {
 	// PRIMARY only: the same for a longer save that gains a round trip by it, while the journal has room to spare.
 	// Such a save is cut into several uploads.
 	MiddlingLimit uint32 `protobuf:"varint,70,opt,name=middling_limit,json=middlingLimit,proto3" json:"middling_limit,omitempty"`
-	Full          bool   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"` // PRIMARY only: it refuses new files for want of space
+	// PRIMARY only: how many bytes of changes a client that has been idle may have in flight, and still send a save inline.
+	// Zero is any number.
+	InlineBurst uint32 `protobuf:"varint,190,opt,name=inline_burst,json=inlineBurst,proto3" json:"inline_burst,omitempty"`
+	Full        bool   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"` // PRIMARY only: it refuses new files for want of space
 	// STALE only: the other server at its site has a newer journal, and is running or may
 	// only be restarting. It is worth waiting for.
 	Lagging     bool     `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
@@ -674,6 +677,13 @@ func (x *Availability) GetInlineLimit() uint32 {
 func (x *Availability) GetMiddlingLimit() uint32 {
 	if x != nil {
 		return x.MiddlingLimit
+	}
+	return 0
+}
+
+func (x *Availability) GetInlineBurst() uint32 {
+	if x != nil {
+		return x.InlineBurst
 	}
 	return 0
 }
@@ -6108,7 +6118,7 @@ const file_meta_proto_rawDesc = "" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
 	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12+\n" +
-	"\x11reads_noted_since\x18\xe6\x01 \x01(\x03R\x0freadsNotedSinceJ\x04\b\x03\x10\x04\"\xee\x04\n" +
+	"\x11reads_noted_since\x18\xe6\x01 \x01(\x03R\x0freadsNotedSinceJ\x04\b\x03\x10\x04\"\x92\x05\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -6118,7 +6128,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bleft_out\x18\x06 \x01(\bR\aleftOut\x12/\n" +
 	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
 	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12%\n" +
-	"\x0emiddling_limit\x18F \x01(\rR\rmiddlingLimit\x12\x12\n" +
+	"\x0emiddling_limit\x18F \x01(\rR\rmiddlingLimit\x12\"\n" +
+	"\finline_burst\x18\xbe\x01 \x01(\rR\vinlineBurst\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
 	"\alagging\x182 \x01(\bR\alagging\x12 \n" +
 	"\vcheckpoints\x185 \x03(\x04R\vcheckpoints\x12*\n" +

@@ -136,6 +136,7 @@ func (m *Availability) CloneVT() *Availability {
 	r.Position = m.Position.CloneVT()
 	r.InlineLimit = m.InlineLimit
 	r.MiddlingLimit = m.MiddlingLimit
+	r.InlineBurst = m.InlineBurst
 	r.Full = m.Full
 	r.Lagging = m.Lagging
 	r.DiskHungSeconds = m.DiskHungSeconds
@@ -2392,6 +2393,9 @@ func (this *Availability) EqualVT(that *Availability) bool {
 		return false
 	}
 	if this.MiddlingLimit != that.MiddlingLimit {
+		return false
+	}
+	if this.InlineBurst != that.InlineBurst {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6286,6 +6290,13 @@ func (m *Availability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InlineBurst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InlineBurst))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MiddlingLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MiddlingLimit))
@@ -12652,6 +12663,9 @@ func (m *Availability) SizeVT() (n int) {
 	if m.MiddlingLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MiddlingLimit))
 	}
+	if m.InlineBurst != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InlineBurst))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16313,6 +16327,25 @@ func (m *Availability) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MiddlingLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineBurst", wireType)
+			}
+			m.InlineBurst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InlineBurst |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

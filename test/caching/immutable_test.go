@@ -112,6 +112,35 @@ func TestATreeIsFrozenWithWhatWasWrittenBehindAndNotUnderAWriter(t *testing.T) {
 	}
 }
 
+func TestX4830AStoreToAMappingThatWasUntouchedWhenItsTreeFrozeFails(t *testing.T) {
+	g := start(t)
+	top := g.Mount(centre) + "/env"
+	fill(t, top, "old", 1, 1, 8192)
+	fd, err := unix.Open(top+"/d0/f000000", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	must(t, err)
+	mapped, err := unix.Mmap(fd, 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, errors.Join(err, unix.Close(fd)))
+	store := func() error { // by the kernel, so that SIGBUS is EFAULT
+		_, err := unix.Getcwd(mapped)
+		return err
+	}
+	g.Run("immutable", "on", "/env")
+	for range 2 {
+		if err := store(); err != unix.EFAULT {
+			t.Errorf("a store that can never be saved: %v", err)
+		}
+	}
+	check(t, top, "old", 1, 8192)
+
+	g.Run("immutable", "off", "/env")
+	gridtest.Eventually(t, "a store after the thaw", store)
+	stored := string(mapped)
+	must(t, errors.Join(unix.Msync(mapped, unix.MS_SYNC), unix.Munmap(mapped)))
+	if gridtest.FileText(t, g.Mount(gridtest.South)+"/env/d0/f000000") != stored {
+		t.Error("the store after the thaw was not saved")
+	}
+}
+
 func TestAFrozenProjectStillTakesAndShowsSnapshots(t *testing.T) {
 	g := start(t)
 	top, snapshots := project(t, g)

@@ -1,7 +1,9 @@
 package mmap
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,6 +172,8 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		case l == nil:
 			m.current = p.newLease()
 			next = p.ask(m.current, false)
+		case !l.retired && l.forbids() != nil:
+			return l.forbids()
 		case !l.retired && l.held.Covers(pages) && work.IsClosed(l.begun) && l.Holds(l.term):
 			l.give(pages)
 			return nil
@@ -212,8 +216,17 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		err := awaitOrLookAgain(ctx, next, excess && !first)
 		m.mu.Lock()
 		if _, waits := m.waiting[&pages]; err != nil || !waits {
-			return err
+			return cmp.Or(err, l.forbids())
 		}
+	}
+	return nil
+}
+
+// forbids returns an error if the lease was refused because the file is in an immutable tree. That does not pass as
+// an outage does, and a program that has closed its descriptor could be told of its lost stores in no other way.
+func (l *mapLease) forbids() error {
+	if errors.Is(l.failure, wire.Immutable) {
+		return l.failure
 	}
 	return nil
 }

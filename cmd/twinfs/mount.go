@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -53,7 +54,20 @@ func mountCommand(a *app) *cobra.Command {
 		Use:   "mount DIR",
 		Short: "Mount the grid on a directory",
 		Long: `Mount the grid on a directory, and serve it until it is unmounted or this
-command is stopped. A mount that was killed is cleared away first.`,
+command is stopped. A mount that was killed is cleared away first.
+
+With --kernel-cache, a path through directories that are in use costs no request.
+It implies --default-permissions. This then differs from a local disk:
+
+  - If the mount or a program stalls for half a second while a directory
+    changes, a stat that reaches the directory by no name (by a descriptor,
+    ".", ".." or a mount point) can show it as it was, for 0.3 s afterwards.
+    An open directory can show its old ACL while the mount is frozen.
+  - For 0.3 s after this machine wakes from suspension, paths can go through
+    directories as they were. Do not use it on a machine that is suspended.
+  - After a directory in use is moved, paths through its parent can wait 0.3 s.
+  - With a centre's credential, a revoked user who is inside can still stat
+    those directories that are open to all, while others use them.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -100,6 +114,9 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// trust one another. See journal/353-the-kernel-checks-permissions.md.
 	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false,
 		"have the kernel check permissions too, by this machine's groups (the default if an administrator's credential admits other users)")
+	// This spares the requests for the directories on a path; the gains are in journal/640-chained-terms.md. It is off because
+	// of what the help above lists. Turn it on where programs follow many long paths, on a machine that is never suspended.
+	flags.BoolVar(&f.options.KernelCache, "kernel-cache", false, "let the kernel keep directories' names and attributes briefly, as described above")
 	// This stops links and files that are planted in shared directories; it was not measured by itself. It is off so that
 	// the mount follows the machine's fs.protected_* settings, as a local disk does. Turn it on where those are off and
 	// users distrust one another. See journal/022-permissions-in-the-mount.md.
@@ -130,6 +147,9 @@ command is stopped. A mount that was killed is cleared away first.`,
 func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if f.stale != "flag" && f.stale != "refuse" {
 		return fmt.Errorf("--stale is %q; give flag or refuse", f.stale)
+	}
+	if f.options.KernelCache && (f.behind || f.choseChecks && !f.options.DefaultPermissions) {
+		return errors.New("--kernel-cache works neither with --write-behind nor with --default-permissions=false; leave one out")
 	}
 	dialer, err := a.dialer()
 	if err != nil {
@@ -167,7 +187,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && o.IDs.TellsUsersApart()
 	if !f.choseChecks { // other credentials' users have the grid's groups, which the kernel does not know
-		o.DefaultPermissions = o.AllowOther && o.IDs.NeedsGroups()
+		o.DefaultPermissions = o.KernelCache || o.AllowOther && o.IDs.NeedsGroups()
 	}
 	if f.protect {
 		o.Protected = mount.ProtectAll

@@ -113,6 +113,7 @@ func TestATreeIsFrozenWithWhatWasWrittenBehindAndNotUnderAWriter(t *testing.T) {
 }
 
 func TestX4830AStoreToAMappingThatWasUntouchedWhenItsTreeFrozeFails(t *testing.T) {
+	gridtest.Long(t)
 	g := start(t)
 	top := g.Mount(centre) + "/env"
 	fill(t, top, "old", 1, 1, 8192)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times reading at a centre, on a grid that it starts and removes.
 
-usage: measure.py TWINFS snapshot TREE | immutable TREE | large FILES DIRS TWINFS-TEST | busy | huge ENTRIES... | shuffled
+usage: measure.py TWINFS snapshot TREE | immutable TREE [FLAG...] | large FILES DIRS TWINFS-TEST | busy | huge ENTRIES... | shuffled
 
 TREE is a folder that has a copy of the package numpy, for the Python that runs this.
 """
@@ -121,8 +121,8 @@ def as_user(*command: str | Path, **environment: str) -> tuple[float, str]:
     return (time.monotonic() - began) * 1000, done.stdout
 
 
-def immutable(mounts: Path, tree: str) -> None:
-    """An ordinary user reads another's tree, in each place by turns."""
+def immutable(mounts: Path, tree: str, *flags: str) -> None:
+    """An ordinary user reads another's tree, in each place by turns. The flags are for the mount that has more than the tree."""
     (Path(tree) / "large").write_bytes(random.randbytes(64 << 20))
     (mounts / "northgate/home/ada").mkdir(parents=True)
     for name in ("env", "live"):
@@ -136,7 +136,7 @@ def immutable(mounts: Path, tree: str) -> None:
     }
     own, bound, shared = mounts / "own", mounts / "bound", mounts / "shared"
     bound.mkdir()
-    with extra_mount(own, "--allow-other", "--subdir", "/home/ada/env"), extra_mount(shared, "--allow-other"):
+    with extra_mount(own, "--allow-other", "--subdir", "/home/ada/env"), extra_mount(shared, "--allow-other", *flags):
         subprocess.run(["mount", "--bind", shared / "home/ada/env", bound], check=True)
         places = {"local": Path(tree), "own mount": own, "bind": bound, "full path": shared / "home/ada/env", "live": shared / "home/ada/live"}
         try:

@@ -62,10 +62,20 @@ type run struct {
 func TestEveryCallSeesTheLastChange(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
+	checkEveryCall(t)
+}
+
+func TestEveryCallSeesTheLastChangeThroughLentDirectories(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	checkEveryCall(t, "--kernel-cache")
+}
+
+func checkEveryCall(t *testing.T, flags ...string) {
 	if os.Geteuid() != 0 {
 		gridtest.Skip(t, "only root can act as several users")
 	}
-	g := gridtest.Start(t, "--stores=2", "--rtt=1ms", fmt.Sprint("--centres=", mounts))
+	g := gridtest.Start(t, append(flags, "--stores=2", "--rtt=1ms", fmt.Sprint("--centres=", mounts))...)
 	r := &run{t: t, there: g.Mount(gridtest.North), verdicts: map[string]int{}}
 	// Other users must be able to reach the mount.
 	if err := errors.Join(os.Chmod(filepath.Dir(g.Dir), 0o711), os.Chmod(g.Dir, 0o711)); err != nil {

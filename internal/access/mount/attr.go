@@ -34,6 +34,12 @@ func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	k := c.inKernel(n)
 	defer k.BeginStat(kernelAsks).End()
 	c.persistIfMaking(n)
+	chains := c.chains(n)
+	if chains {
+		if err := c.passGate(n); err != nil {
+			return stat{}, err
+		}
+	}
 	a, err := l.describe(c, n, kernelAsks)
 	switch {
 	// A working directory or an open FIFO outlives its inode on the servers. Of a file that could not be made, the OPEN is to say why.
@@ -43,6 +49,8 @@ func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 		return s, nil
 	case err != nil:
 		return stat{}, err
+	case chains:
+		return c.lendAttrs(n, l.fs.statOf(n, a)), nil
 	}
 	return l.fs.statOf(n, a), nil
 }

@@ -212,14 +212,21 @@ func (c *call) callerWithoutGroups() *wire.Caller {
 // a guess. A server refuses whatever the missing groups could have decided, and
 // the request is then sent again with them.
 func (c *call) asCaller(n *node, request func(*wire.Caller) error) error {
-	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.Attr.Load(), c.from.Uid) {
-		return request(c.caller())
-	}
-	err := request(c.callerWithoutGroups())
-	if errors.Is(err, wire.AccessDenied) {
+	who := c.callerFor(n)
+	guessed := who.GroupsLeftOut
+	err := request(who)
+	if guessed && errors.Is(err, wire.AccessDenied) {
 		return request(c.caller())
 	}
 	return err
+}
+
+// callerFor is that guess.
+func (c *call) callerFor(n *node) *wire.Caller {
+	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.Attr.Load(), c.from.Uid) {
+		return c.caller()
+	}
+	return c.callerWithoutGroups()
 }
 
 func groupsMatter(a *wire.Attr, uid uint32) bool {

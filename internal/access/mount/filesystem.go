@@ -91,7 +91,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 	}
 	fs.cache = kernelcache.New(kernelcache.Options{
 		Engine: o.Engine, Epoch: o.Router.Epoch, IDs: o.IDs, Machine: machine, Nodes: fs.nodes, StIno: fs.stIno,
-		KernelJudges: o.DefaultPermissions, SeveralUsers: fs.rights.severalUsers,
+		KernelJudges: o.DefaultPermissions, SeveralUsers: fs.rights.severalUsers, Chains: o.KernelCache,
 	})
 	fs.cache.UseDirectIO(!o.OldKernel)
 	fs.node(wire.RootIno).stalePaths.ofAll = o.toRoot

@@ -120,6 +120,9 @@ func (u *untoldFlags) noteAnswer(c *call, a answer) {
 	if !a.stale && !u.some.Load() {
 		return
 	}
+	if a.stale {
+		defer c.fs.cache.EndTerms() // a question about the flag is told by its look-ups
+	}
 	in, dir := c.systemCall(), uint64(0)
 	if n := c.fs.node(c.nodeID); n != nil && c.lookedUp == "" && in.LooksByPath() {
 		dir = cmp.Or(n.parent(), n).Ino

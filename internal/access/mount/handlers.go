@@ -75,6 +75,7 @@ func (h *handlers) status(err error) fuse.Status {
 func (h *handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	c, tree := h.begin(cancel, in, untilCtrlC)
 	defer c.end()
+	c.cache.Heard()
 	s, err := tree.lookup(c, name)
 	return h.fs.submounts.spare(c, name, h.status(fillEntry(out, c, s, err)))
 }
@@ -84,6 +85,7 @@ func (h *handlers) Forget(id, lookups uint64) { h.treeOf(0, id, 0).forget(id, lo
 func (h *handlers) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
+	c.cache.Heard()
 	s, err := tree.stat(c, in.Flags()&fuse.FUSE_GETATTR_FH != 0) // a program's fstat names no descriptor
 	return h.status(fillAttrOut(out, c, s, err))
 }
@@ -130,6 +132,7 @@ func (h *handlers) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, 
 func (h *handlers) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	c, tree := h.begin(cancel, in, untilCtrlC)
 	defer c.end()
+	c.cache.Heard()
 	value, err := tree.getXattr(c, usualName(name), len(dest))
 	return fit(dest, value, h.status(err))
 }

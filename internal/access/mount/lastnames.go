@@ -42,7 +42,7 @@ type pathEnd struct {
 type earlyAnswer struct {
 	attr    *wire.Attr
 	err     error
-	changes uint64
+	changes uint64 // see lastNames.version
 }
 
 // lastNames has the walks of a mount's threads.
@@ -70,6 +70,11 @@ var nameSeed = maphash.MakeSeed()
 
 func (t *lastNames) changesOf(dir *node, name string) *atomic.Uint64 {
 	return &t.changes[(dir.Ino+maphash.String(nameSeed, name))%uint64(len(t.changes))]
+}
+
+// version rises with each change to a name, and with each loan of its directory's name, after which a call may skip the step before.
+func (t *lastNames) version(dir *node, name string) uint64 {
+	return t.changesOf(dir, name).Load() + dir.Lendings.Load()
 }
 
 // changed follows a change to a name, and comes before its answer.
@@ -165,7 +170,7 @@ func (w *walk) takeEarly(c *call, dir *node, name string) (answer *earlyAnswer) 
 	}
 	answer, e.early = e.early, nil
 	known := c.fs.node(answer.attr.GetIno())
-	if answer.changes != c.fs.lastNames.changesOf(dir, name).Load() || known != nil && known.Attr.Load().Ctime > answer.attr.Ctime {
+	if answer.changes != c.fs.lastNames.version(dir, name) || known != nil && known.Attr.Load().Ctime > answer.attr.Ctime {
 		return nil
 	}
 	return answer
@@ -195,6 +200,11 @@ func (w *walk) step(c *call, name string, found *node, lent bool) {
 	}
 }
 
+// endsIn reports whether a directory is the last of one of the paths. The step there is not to be lent. It allows a nil walk.
+func (w *walk) endsIn(dir *node) bool {
+	return w != nil && slices.ContainsFunc(w.ends, func(e pathEnd) bool { return e.dir == dir })
+}
+
 func (w *walk) askEarly(c *call) {
 	t, first, last := &c.fs.lastNames, w.ends[0].dir, w.ends[len(w.ends)-1].dir
 	if first == nil || last == nil || c.fs.names.isLastTryToChange(c) {
@@ -218,7 +228,10 @@ func (w *walk) askEarly(c *call) {
 
 // ask keeps only a plain answer. Any other is left to the look-up itself.
 func (e *pathEnd) ask(c *call) {
-	changes := c.fs.lastNames.changesOf(e.dir, e.name).Load()
+	changes := c.fs.lastNames.version(e.dir, e.name)
+	if c.inKernel(e.dir).NameIsLent() {
+		return
+	}
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: e.dir.ref(), Names: [][]byte{[]byte(e.name)}}}
 	var reply *wire.Reply
 	err := c.asCaller(e.dir, func(caller *wire.Caller) (err error) {

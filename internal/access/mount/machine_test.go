@@ -49,6 +49,7 @@ func (m *fakeMachine) StepAside(uint64)                   {}
 func (m *fakeMachine) Replied(uint64) <-chan struct{}     { return nil }
 func (m *fakeMachine) UnlessBlocked(call func())          { call() }
 func (m *fakeMachine) ExpireName(uint64, string)          {}
+func (m *fakeMachine) Ticks() (now, step time.Duration)   { return 0, 0 }
 func (m *fakeMachine) Prune([]uint64)                     {}
 func (m *fakeMachine) Drain(context.Context, uint64) bool { return true }
 func (m *fakeMachine) Exited(uint32) bool                 { return false }

@@ -9,7 +9,7 @@
 // Invariants:
 //   - The kernel may cache no name and no attribute of the live tree: those time-outs are zero, so
 //     each step of each path there is looked up as the calling user, by a server or in the
-//     router's cache, which is kept current by leases.
+//     router's cache, which is kept current by leases. Options.KernelCache exempts directories: see lending.go.
 //   - Reads and writes bypass the page cache where they can. Before a call that brings
 //     a reader up to date returns, the kernel has no older page and no smaller size: see package pagecache.
 //   - A node id is the inode's number, which is never used twice. The exception is
@@ -102,6 +102,8 @@ type Options struct {
 	Protected Protected
 	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
 	DefaultPermissions bool
+	// KernelCache lends the kernel the names and attributes of directories that can change. It needs DefaultPermissions.
+	KernelCache bool
 	// AllowUnseen admits callers that are outside the mount's PID namespace.
 	AllowUnseen bool
 	// Ino32 shows only the low 32 bits of inode numbers.

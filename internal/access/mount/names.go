@@ -22,8 +22,12 @@ func (l *live) lookup(c *call, name string) (stat, error) {
 	c.notePassed()
 	w := l.fs.lastNames.walkOf(c)
 	s, err := l.find(c, c.node(), name, w)
+	found := l.fs.node(s.node)
 	if w != nil {
-		w.step(c, name, l.fs.node(s.node), s.terms.Name > 0)
+		w.step(c, name, found, s.terms.Name > 0)
+	}
+	if found != nil && c.chains(found) && !w.endsIn(found) {
+		s.terms = c.lendName(c.node(), name, found)
 	}
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
 		c.lookedUp = ""
@@ -73,6 +77,9 @@ func (l *live) find(c *call, dir *node, name string, w *walk) (stat, error) {
 	n := fs.names.found(c, seen, attr, stale)
 	c.noteHeldByName(n)
 	shown, err := c.inKernel(n).LookedUp(&dir.Node, name, attr)
+	if err == nil && c.chains(n) {
+		err = c.inKernel(n).AwaitAttrs()
+	}
 	if err != nil {
 		l.forget(n.ID, 1)
 		return stat{}, err
@@ -199,6 +206,9 @@ func (l liveChanges) remove(c *call, name string, isDir bool) error {
 	remove := &wire.Remove{Dir: dir.ref(), Name: []byte(name), Directory: isDir, Commits: c.fs.journals.of(c.from.Pid)}
 	return l.fs.names.takeName(c, doomed, dir, name, func(expect *wire.Expect) error {
 		_, err := c.ask(dir, &wire.Request{Expect: expect, Op: &wire.Request_Remove{Remove: remove}})
+		if err == nil && isDir && c.chains(dir) {
+			c.inKernel(dir).Removed(name)
+		}
 		return err
 	})
 }
@@ -211,6 +221,15 @@ func (l liveChanges) rename(c *call, from string, toID uint64, to string, flags 
 	defer c.noteTaken(fromDir, from)
 	defer c.noteTaken(toDir, to)
 	exchange, noReplace := flags&unix.RENAME_EXCHANGE != 0, flags&unix.RENAME_NOREPLACE != 0
+	for i, name := range [...]string{from, to} {
+		if dir := [...]*node{fromDir, toDir}[i]; c.chains(dir) {
+			done, err := c.inKernel(dir).Renaming(name)
+			defer done()
+			if err != nil {
+				return err
+			}
+		}
+	}
 	var doomed *node
 	if !exchange {
 		doomed = l.fs.names.doomedAt(c, toDir, to)

@@ -63,6 +63,9 @@ func (ts *stalePaths) set(c *call, next *stalePath) {
 	if next == nil && !ts.some.Load() {
 		return
 	}
+	if next != nil {
+		defer c.fs.cache.EndTerms()
+	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if next == nil {
@@ -73,10 +76,25 @@ func (ts *stalePaths) set(c *call, next *stalePath) {
 		ts.byThread[t] = next
 	}
 	if len(ts.byThread) > 2*ts.pruned+16 {
-		maps.DeleteFunc(ts.byThread, func(t thread, old *stalePath) bool { return old.sound.Load() || c.fs.threads.Exited(t) })
-		ts.pruned = len(ts.byThread)
+		ts.prune(c)
 	}
 	ts.some.Store(len(ts.byThread) > 0)
+}
+
+func (ts *stalePaths) prune(c *call) {
+	maps.DeleteFunc(ts.byThread, func(t thread, old *stalePath) bool { return old.sound.Load() || c.fs.threads.Exited(t) })
+	ts.pruned = len(ts.byThread)
+	ts.some.Store(len(ts.byThread) > 0)
+}
+
+// inDoubt reports whether any thread has a stale path that is still in doubt.
+func (ts *stalePaths) inDoubt(c *call) bool {
+	if ts.some.Load() {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		ts.prune(c)
+	}
+	return ts.some.Load() || ts.ofAll != nil && !ts.ofAll.sound.Load()
 }
 
 // A pathChecker keeps stale paths from leading to a change, or to an answer that is not flagged.

@@ -82,6 +82,7 @@ func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
 	for _, m := range c.inodes[k.inode] {
 		if k.who.mayUse(m.key.who) && c.usable(m.item) && m.covers() {
 			if reply := m.infer(now, k); reply != nil {
+				c.reliesOnEntry(m, wire.InodeSubject(k.ino), wire.EntriesSubject(k.ino))
 				return reply
 			}
 		}
@@ -122,6 +123,7 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 	case !found:
 		return notFound
 	case mention{page, page.entries[at]}.covers():
+		c.reliesOnEntry(mention{page, page.entries[at]}, wire.InodeSubject(page.entries[at].Attr.Ino))
 		return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
 	}
 	return nil

@@ -16,7 +16,7 @@
 //   - The client's own changes need no care: the primary recalls its callbacks like anyone's.
 //     Releasing them first, as Changing does, only saves time.
 //
-// There is one lock, under which only Options.Send and claims' functions are called.
+// There is one lock, under which only Options.Send and the functions of claims and pins are called.
 package cache
 
 import (
@@ -54,6 +54,8 @@ type Cache struct {
 	stats  Stats
 
 	resuming []*item // that the present read has looked at, and that are not wholly checked
+
+	pinning *Pin // for which the present read is
 
 	recurring map[key]int // how often questions about contested directories have been put to servers
 }

@@ -102,3 +102,34 @@ func TestO14AReadWaitsForASlowPrimaryUntilItIsRefused(t *testing.T) {
 	c.Receive(at(3500), &wire.LeaseReply{Epoch: 1, Renewal: 3})
 	expect("after a refusal", 1500, 3500, false, false)
 }
+
+func TestAPinIsLostBeforeThePrimaryCanHearThatItsCallbackHasEnded(t *testing.T) {
+	subject := uint64(wire.InodeSubject(1))
+	read := &wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: 1}}}}
+	for name, end := range map[string]func(*Cache, time.Time){
+		"a recall":     func(c *Cache, now time.Time) { c.Receive(now, &wire.LeaseReply{Epoch: 1, Recalled: []uint64{subject}}) },
+		"a revocation": func(c *Cache, now time.Time) { c.Receive(now, &wire.LeaseReply{Epoch: 1, Revoked: true}) },
+		"a failover":   func(c *Cache, _ time.Time) { c.Reset(2) },
+		"a change of its own": func(c *Cache, now time.Time) {
+			c.Changing(now, &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: &wire.Ref{Ino: 1}}}})
+		},
+	} {
+		c, now, lost := New(Options{Bytes: 1 << 20, Send: func() {}}), time.Now(), 0
+		c.Reset(1)
+		c.Fill(now, read, &wire.Reply{
+			Attr: &wire.Attr{Ino: 1}, Dependencies: &wire.Dependencies{AsOf: &wire.Position{Epoch: 1}, Subjects: []uint64{subject}, Common: 1},
+		})
+		pin := func() *Pin { return c.Pin(now, func() { lost++ }, read) }
+		if p := pin(); !p.End.IsZero() {
+			t.Fatal("an answer was pinned before its callback was granted")
+		}
+		c.Receive(now, &wire.LeaseReply{Epoch: 1, Verdicts: []*wire.CallbackReply{{Id: 1}}, Renewal: 1, Term: int64(wire.CacheLease)})
+		pin().Release()
+		if p := pin(); !p.End.After(now) || p.Replies[0].Attr.Ino != 1 {
+			t.Fatalf("the pin has %v until %v", p.Replies, p.End)
+		}
+		if end(c, now); lost != 1 {
+			t.Errorf("after %s, %d pins were lost", name, lost)
+		}
+	}
+}

@@ -32,6 +32,7 @@ type callback struct {
 	since   *wire.Heard // nil unless it began as suspended
 	users   int         // items and claims; it is released with the last
 	claims  map[*Claim]bool
+	pins    map[*Pin]bool
 
 	misses map[uint64]int // by directory: look-ups that a listing would have spared
 
@@ -169,6 +170,9 @@ func (cb *callback) end() {
 	for claim := range cb.claims {
 		claim.settle()
 		claim.lost()
+	}
+	for pin := range cb.pins {
+		pin.lost()
 	}
 }
 

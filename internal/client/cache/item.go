@@ -235,6 +235,7 @@ func (c *Cache) usable(it *item) bool {
 	switch {
 	case allGranted(it.restsOn):
 		c.order.MoveToFront(it.place)
+		c.reliesOn(it.restsOn...)
 		return true
 	case anyGone(it.restsOn):
 		c.evict(it)

@@ -18,6 +18,8 @@ type followedLinks struct {
 	mu     wait.Latch
 	byUser map[uint32]*linkList
 	swept  time.Time
+
+	pinned map[uint64]time.Time // directories that any user may pass unseen until then
 }
 
 // A linkList is in the order of the links' numbers. Link zero stands for those that did not fit.
@@ -48,6 +50,24 @@ func (f *followedLinks) note(caller *wire.Caller, link uint64, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
+	f.add(caller, link, now)
+}
+
+// notePinned is note for all users, and for the length of a lease.
+func (f *followedLinks) notePinned(dir uint64, now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sweep(now)
+	if f.pinned == nil {
+		f.pinned = map[uint64]time.Time{}
+	}
+	if _, known := f.pinned[dir]; !known && len(f.pinned) >= wire.MaxFollowed {
+		dir = 0
+	}
+	f.pinned[dir] = now.Add(wire.CacheLease)
+}
+
+func (f *followedLinks) add(caller *wire.Caller, link uint64, now time.Time) {
 	if f.byUser == nil {
 		f.byUser = map[uint32]*linkList{}
 	}
@@ -61,7 +81,9 @@ func (f *followedLinks) note(caller *wire.Caller, link uint64, now time.Time) {
 		link, at, known = 0, 0, l.links[0] == 0
 	}
 	if known {
-		l.reads[at] = now
+		if l.reads[at].Before(now) {
+			l.reads[at] = now
+		}
 	} else {
 		l.links, l.reads = slices.Insert(l.links, at, link), slices.Insert(l.reads, at, now)
 	}
@@ -73,6 +95,7 @@ func (f *followedLinks) sweep(now time.Time) {
 		return
 	}
 	f.swept = now
+	maps.DeleteFunc(f.pinned, func(_ uint64, until time.Time) bool { return now.Sub(until) > wire.EchoLasts })
 	maps.DeleteFunc(f.byUser, func(_ uint32, l *linkList) bool {
 		l.keep(func(_ uint64, read time.Time) bool { return now.Sub(read) <= wire.EchoLasts })
 		return len(l.links) == 0
@@ -87,6 +110,12 @@ func (f *followedLinks) reportFor(req *wire.Request, now time.Time) linkReport {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
+	for dir, until := range f.pinned {
+		if now.Before(until) {
+			until = now
+		}
+		f.add(req.Caller, dir, until)
+	}
 	l := f.byUser[req.Caller.GetUid()]
 	if l == nil || len(l.links) == 0 {
 		return linkReport{}

@@ -43,6 +43,8 @@ func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 			dialer.Place = lab.Centre
 		}
 		o := mount.Options{Sites: grid.Sites, Root: "/", AllowOther: true, Log: m.log, OldKernel: c.world.PageCache}
+		o.KernelCache = c.world.KernelCache && !writeBehind
+		o.DefaultPermissions, l.kernel.Judges = o.KernelCache, o.KernelCache
 		o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: c.world.MetadataCache, WriteBehind: writeBehind, Log: m.log})
 		defer o.Router.Close()
 		o.Router.Leases().KeepWatches()

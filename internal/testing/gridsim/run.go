@@ -114,6 +114,7 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 		return 0, err
 	}
 	w := drawWorld(slices.Concat(options.Deck, options.Faults))
+	w.KernelCache = o.Seed%8 == 0 // not drawn, so that the other seeds kept their traces
 	t.printf("seed %d: %+v", o.Seed, w)
 	if w.Shrunk {
 		sizes.Shrink()

@@ -20,6 +20,7 @@ type world struct {
 	SyncTime      time.Duration
 	PowerLoss     float64 // the share of kills that are losses of power
 	PageCache     bool
+	KernelCache   bool // mounts that do not write behind have --kernel-cache
 	Centre        bool // a mount is at neither site
 	Relays        int  // through which that mount goes
 	ClientMemory  int64

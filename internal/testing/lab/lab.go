@@ -75,6 +75,7 @@ type Options struct {
 	Relays      int      // at Centre
 	Tuning      []string // KEY=VALUE; kept in the grid's configuration
 	WriteBehind bool     // is passed on to every mount
+	KernelCache bool     // likewise, unless that is
 	BothKinds   bool     // each site has one more mount, which writes behind
 	// Out gets the lines that a person watches.
 	Out io.Writer
@@ -212,25 +213,28 @@ func (l *lab) addMounts(o Options, reserved *ports.Set) error {
 	var errs []error
 	for _, site := range l.grid.Sites {
 		for i := range o.Mounts {
-			errs = append(errs, l.addMount(site, i, o.WriteBehind, reserved, "--site", site))
+			errs = append(errs, l.addMount(site, i, o, reserved, "--site", site))
 		}
 		if o.BothKinds {
 			errs = append(errs, l.addMountAt(site, site+BehindSuffix, site+BehindSuffix, true, reserved, "--site", site))
 		}
 	}
 	for i := range o.Centres { // they prefer each site in turn
-		errs = append(errs, l.addMount(Centre, i, o.WriteBehind, reserved, "--site", l.grid.Sites[i%2], "--"+PlaceFlag, Centre))
+		errs = append(errs, l.addMount(Centre, i, o, reserved, "--site", l.grid.Sites[i%2], "--"+PlaceFlag, Centre))
 	}
 	return cmp.Or(errs...)
 }
 
 // addMount adds the mount that has the given index among those at its place.
-func (l *lab) addMount(place string, index int, behind bool, reserved *ports.Set, flags ...string) error {
+func (l *lab) addMount(place string, index int, o Options, reserved *ports.Set, flags ...string) error {
 	name, folder := place+"-mount", place
 	if index > 0 {
 		name, folder = name+strconv.Itoa(index+1), folder+"-"+strconv.Itoa(index+1)
 	}
-	return l.addMountAt(place, name, folder, behind, reserved, flags...)
+	if o.KernelCache && !o.WriteBehind {
+		flags = append(flags, "--kernel-cache")
+	}
+	return l.addMountAt(place, name, folder, o.WriteBehind, reserved, flags...)
 }
 
 func (l *lab) addMountAt(place, name, folder string, behind bool, reserved *ports.Set, flags ...string) error {

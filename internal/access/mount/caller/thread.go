@@ -147,6 +147,22 @@ func (t Thread) AwaitRun(within time.Duration) (sleep string) {
 	return blocked + field(t.Of.Read(t.ID, "status"), "voluntary_ctxt_switches")
 }
 
+// WatchRun is AwaitRun for one who cannot wait. The function reports whether the thread has gone,
+// is idle, or has run for a whole tick since the first call. A thread that /proc does not show has not.
+func (t Thread) WatchRun() (hasRun func() bool) {
+	var enough uint64
+	return func() bool {
+		state, ticks := t.progress()
+		if state == "" {
+			return t.Of.Exited(t.ID)
+		}
+		if enough == 0 {
+			enough = ticks + 3
+		}
+		return state != runnable && state != blocked || ticks >= enough
+	}
+}
+
 // Idle reports whether the thread has gone, or is waiting for something other than a processor or one of the kernel's locks.
 func (t Thread) Idle() bool {
 	state, _ := t.progress()

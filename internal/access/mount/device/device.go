@@ -377,6 +377,14 @@ func (d *Device) Prune(nodes []uint64) {
 	d.send(message)
 }
 
+// Ticks reads the clock that moves with the kernel's jiffies, by which time-outs end, and returns its step too.
+func (*Device) Ticks() (now, step time.Duration) {
+	var t, resolution unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &t) // Linux has had it since 2.6.32
+	_ = unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &resolution)
+	return time.Duration(t.Nano()), time.Duration(resolution.Nano())
+}
+
 // send reports whether the kernel took the message.
 func (d *Device) send(message []byte) bool {
 	var err error

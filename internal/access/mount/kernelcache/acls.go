@@ -26,17 +26,21 @@ func (n *Node) dropsACLs() bool {
 // Whoever ends the doubt sends the same message: see awaitRights.
 func (k Inode) dropACLs() {
 	n := k.n
-	if !n.dropsACLs() {
+	if !n.dropsACLs() || k.c.mount.lendsAttrs(n) { // then they go with the term
 		return
 	}
 	awaited := k.c.replied != nil // as the reply to a truncating open is, by every stat, and so by a child's
 	if doubts := n.rightsInDoubt.Load(); doubts > 0 && !awaited && n.StandsInAs() == 0 && k.c.mount.inodes.RoleOf(k.Thread()) == caller.Program {
 		_ = k.awaitRights(k.amongHolders(doubts), doubts) // whoever needs the new mode meets the failure
 	}
+	k.c.mount.dropACLsOf(n)
+}
+
+func (m *Mount) dropACLsOf(n *Node) {
 	n.doubting.Lock()
 	defer n.doubting.Unlock()
-	if n.rightsInDoubt.Load() == 0 {
-		k.VoidReplies()
+	if n.dropsACLs() && n.rightsInDoubt.Load() == 0 {
+		m.kernel.DropPages(n.ID, noPages)
 	}
 }
 

@@ -4,8 +4,9 @@
 // for sizes and pages, with no I/O.
 //
 // Invariants:
-//   - The kernel is lent no name and no attribute of the live tree. The mount counts on seeing every step of every path
-//     there: to check the caller's rights, to flag stale paths, and to tell which file a removal or a rename is of.
+//   - The kernel is lent no name and no attribute of the live tree, unless Options.Chains is set, and then only directories': see chain.go.
+//     The mount counts on seeing every other step of a path: to check the caller's rights, to flag
+//     stale paths, and to tell which file a removal or a rename is of.
 //   - What it is lent of a snapshot lets nobody in: see Loan.
 //   - Before a call that brings a reader up to date returns, the kernel has no older page and no smaller size.
 //   - Before a look-up or a program's stat returns, the kernel has the owner and mode by which it judges.
@@ -16,6 +17,7 @@ package kernelcache
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -37,6 +39,7 @@ type Kernel interface {
 	DropPages(node uint64, r ranges.Range)
 	ExpireName(dir uint64, name string)
 	Grow(node, size uint64)
+	Ticks() (now, step time.Duration)
 	Prune(nodes []uint64)
 	AwaitPages(ctx context.Context, node uint64, reads bool)
 	Cached(ctx context.Context, node uint64, r ranges.Range) uint64
@@ -60,6 +63,8 @@ type Options struct {
 	KernelJudges bool
 	// SeveralUsers says that the mount's callers may be different users of the grid.
 	SeveralUsers bool
+	// Chains has live directories lent. It needs KernelJudges.
+	Chains bool
 }
 
 // A Mount is what all of one mount's nodes share.
@@ -82,6 +87,7 @@ type Mount struct {
 	unlocksWritten  bool // whole pages are not locked while they are written through the cache
 	expiresNames    bool // it can give a name back without detaching what is mounted there, or breaking getcwd
 
+	chain    chain
 	mapped   mappedNodes
 	dropping sync.WaitGroup // see dropWritten and shrink
 	leaving  sync.Map       // of *leavingName
@@ -93,6 +99,7 @@ func New(o Options) *Mount {
 	return &Mount{
 		engine: o.Engine, epoch: o.Epoch, ids: o.IDs, threads: o.Machine, inodes: o.Machine, nodes: o.Nodes, stIno: o.StIno,
 		kernelJudges: o.KernelJudges, severalUsers: o.SeveralUsers, workers: wait.NewWorkers(), direct: true, drops: make(chan struct{}, maxDrops),
+		chain: chain{lends: o.Chains && o.KernelJudges, borrowers: map[thread]*term{}},
 	}
 }
 

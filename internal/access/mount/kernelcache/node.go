@@ -35,6 +35,8 @@ type Node struct {
 	gaveACL       atomic.Bool               // the kernel has asked for one, and would keep it
 	lister        atomic.Uint32             // the thread that opened a directory, when no other had it open
 
+	links *links // of a directory; guarded by the lock of the chain
+
 	lostCapabilities atomic.Bool // they were removed, and no change of attributes has followed
 
 	mapping sync.Mutex                  // held to change the next two

@@ -29,7 +29,7 @@ const (
 	Immutable            // an open of a file in an immutable tree, whose close has nothing to wait for
 )
 
-// Terms decides every time-out and flag that the mount gives, but for a look-up or a listing in a snapshot: see Loan.
+// Terms decides every time-out and flag that the mount gives, but for those of a Loan and of the chain.
 func (kind Kind) Terms() Terms {
 	switch kind {
 	case Live: // without the flag the kernel would drop pages that are current, and that may be pinned

@@ -16,6 +16,7 @@ import (
 //
 // So step 2 answers with a new node. So does a look-up of a directory that the trash has given back, since
 // the kernel shows a removed directory's node as empty for good. See journal/bugs/X522-a-live-directory-shown-empty.md.
+// And so does any new name of a directory that has been lent, since the mount may not have seen step 1 of the race in sightings.go.
 type place struct {
 	dir  uint64 // its node id
 	name string
@@ -46,7 +47,7 @@ func (t *Table) Found(dir *Node, name string, a *wire.Attr, stale bool, avoided 
 	id := a.Ino
 	if n := t.dirs[at]; n != nil && n.Ino == a.Ino && t.Get(n.ID) == n && !n.Dead.Load() {
 		id = n.ID
-	} else if n := t.Get(id); n != nil && (n.place.dir != dir.ID || n.Dead.Load()) {
+	} else if n := t.Get(id); n != nil && (n.place.dir != dir.ID || n.Dead.Load() || n.Lendings.Load() > 0 && n.place != at) {
 		id = t.spareID()
 	}
 	var usual *Node
@@ -165,6 +166,23 @@ func (n *Node) IsBelow(dir uint64) bool {
 		above = above.Parent.Load()
 	}
 	return above != nil
+}
+
+// Above yields the directories above that name, the nearest first.
+func (n *Node) Above(yield func(*Node) bool) {
+	for dir, depth := n.Parent.Load(), 0; dir != nil && depth < maxDepth && yield(dir); depth++ {
+		dir = dir.Parent.Load()
+	}
+}
+
+// PlaceOf returns where the kernel has a directory. That is nil for the root, and for one whose place another has taken.
+func (t *Table) PlaceOf(n *Node) (dir *Node, name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.dirs[n.place] != n {
+		return nil, ""
+	}
+	return t.Get(n.place.dir), n.place.name
 }
 
 // IsBelow reports whether any node of an inode's is below a directory. Every inode is below the mount's root.

@@ -191,7 +191,7 @@ func (all *Sightings) JustFound(thread uint32, dir *Node, name string, n *Node) 
 // Doomed returns the directory that the kernel has just found at a name which the thread takes away, or nil.
 func (all *Sightings) Doomed(t *Table, thread uint32, dir *Node, name string) *Node {
 	n := t.DirAt(dir.ID, name)
-	if last := all.of(thread).last; last.isAt(dir, name) {
+	if last := all.of(thread).last; last.isAt(dir, name) && (n == nil || n.Lendings.Load() == 0) { // or that may be an earlier call's
 		n = t.Get(last.Node)
 	}
 	if n == nil || n.Dead.Load() || !n.IsDir() {

@@ -1,7 +1,7 @@
 // Package nodes decides by which node the kernel knows each inode. It does no I/O, and reads no clock but Retries'.
 //
 // A node's id is its inode's number, which is never used twice. The exceptions get a spare id:
-//   - A directory that has changed parents behind the kernel's back, or that the kernel takes for dead: see places.go.
+//   - A directory that has changed parents behind the kernel's back, or a name that was lent, or that the kernel takes for dead: see places.go.
 //   - A file whose open descriptors are flagged as stale, once answers are current again. A question about the
 //     flag names only a node, and later opens must not share the answer.
 //   - What the second look-up of a rename finds, if the first found the same: see sightings.go.
@@ -38,6 +38,8 @@ type Node struct {
 	Removals atomic.Uint64
 	// Dead says that the kernel takes the node for a directory that has been removed.
 	Dead atomic.Bool
+	// Lendings counts the terms for which the kernel has been lent a directory's name.
+	Lendings atomic.Uint64
 
 	place     place                // of a directory; guarded by the lock of the places
 	apartFrom atomic.Pointer[Node] // the usual node, if this one was made for a rename and has not been opened

@@ -15,8 +15,9 @@ func (t *Thread) getattr(n *inode) (fuse.Attr, error) {
 		return n.attr, nil
 	}
 	in, out, asked := &fuse.GetAttrIn{InHeader: t.header(n)}, &fuse.AttrOut{}, t.kernel.version
+	t.waking = true
 	err := t.send(func(fs fuse.RawFileSystem, c <-chan struct{}) fuse.Status { return fs.GetAttr(c, in, out) })
-	if err == nil {
+	if t.wake(out.Timeout()); err == nil {
 		t.kernel.learn(n, out.Attr, out.Timeout(), asked)
 	}
 	return out.Attr, err

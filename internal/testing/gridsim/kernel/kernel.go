@@ -3,8 +3,8 @@
 //
 // It has what a mount's answers depend on: names and attributes cached for as long as the mount
 // says, the locks of directories, the second try after ESTALE, releases that nobody waits for,
-// the page cache and mappings, signals, and /proc. It decides no permission, as Linux does not
-// for these mounts.
+// the page cache and mappings, signals, and /proc. It decides no permission, but
+// can ask what Linux would ask in order to.
 //
 // It is for use under package sched. Its only locks are those that Linux holds during requests.
 package kernel
@@ -25,6 +25,9 @@ import (
 
 // A Kernel is one mount's connection. It is a mount.Kernel and a mount.Machine.
 type Kernel struct {
+	// Judges has it need a directory's attributes for each step of a path, as with default_permissions.
+	Judges bool
+
 	process  *sched.Process // the mount's
 	handlers fuse.RawFileSystem
 	ended    chan struct{}
@@ -126,6 +129,11 @@ func (k *Kernel) Prune(nodes []uint64) {
 	k.shrink(k.root, func(n *inode) bool { return unwanted[n.id] })
 }
 
+// Ticks is the simulation's clock.
+func (k *Kernel) Ticks() (now, step time.Duration) {
+	return time.Duration(time.Now().UnixNano()), time.Millisecond
+}
+
 // Shrink forgets some of the names that nothing uses, as for want of memory.
 func (k *Kernel) Shrink() { k.shrink(k.root, func(*inode) bool { return rand.IntN(2) == 0 }) }
 
@@ -146,6 +154,7 @@ type Thread struct {
 	pending     uint64 // signals
 	interrupted chan struct{}
 	pinned      []*inode // until the call ends
+	waking      bool     // it has been answered, and has yet to run
 	afresh      bool     // the call is being tried again, and trusts no cached name
 }
 
@@ -193,6 +202,14 @@ func (t *Thread) callByPath(number int, args [6]uint64, body func() error) error
 		t.afresh = true
 		return body()
 	})
+}
+
+// wake comes between a reply and the start of its time-out.
+func (t *Thread) wake(timeout time.Duration) {
+	if t.Drowsy && timeout > 0 && rand.IntN(4) == 0 {
+		time.Sleep(rand.N(2 * time.Second))
+	}
+	t.waking = false
 }
 
 func (t *Thread) header(n *inode) fuse.InHeader {

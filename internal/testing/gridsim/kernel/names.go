@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -100,11 +99,10 @@ func (k *Kernel) shrink(dir *inode, unwanted func(*inode) bool) {
 // enter sends a request that answers with a name's inode, which it keeps for the call.
 func (t *Thread) enter(dir *inode, name string, out *fuse.EntryOut, r request) (*inode, error) {
 	k, asked := t.kernel, t.kernel.version
-	if err := t.send(r); err != nil {
+	t.waking = true
+	err := t.send(r)
+	if t.wake(out.EntryTimeout()); err != nil {
 		return nil, err
-	}
-	if t.Drowsy && out.EntryTimeout() > 0 && rand.IntN(4) == 0 {
-		time.Sleep(rand.N(2 * time.Second))
 	}
 	d := &dentry{until: time.Now().Add(out.EntryTimeout())}
 	if out.NodeId != 0 {
@@ -122,15 +120,23 @@ func (t *Thread) lookup(dir *inode, name string, locked bool) (*inode, error) {
 	if !dir.is(syscall.S_IFDIR) {
 		return nil, syscall.ENOTDIR
 	}
+	afresh := t.afresh
+	if t.kernel.Judges {
+		attr, err := t.getattr(dir)
+		if err != nil {
+			return nil, err
+		}
+		afresh = afresh || t.UID != 0 && attr.Mode&0o111 != 0o111 // so the mount decides
+	}
 	ask := func() (*inode, error) {
 		in, out := t.header(dir), &fuse.EntryOut{}
 		return t.enter(dir, name, out, func(fs fuse.RawFileSystem, c <-chan struct{}) fuse.Status { return fs.Lookup(c, &in, name, out) })
 	}
 	switch d := dir.children[name]; {
 	case d == nil:
-	case time.Now().Before(d.until) && !t.afresh && d.inode == nil:
+	case time.Now().Before(d.until) && !afresh && d.inode == nil:
 		return nil, syscall.ENOENT
-	case time.Now().Before(d.until) && !t.afresh:
+	case time.Now().Before(d.until) && !afresh:
 		d.inode.users++
 		t.pinned = append(t.pinned, d.inode)
 		return d.inode, nil

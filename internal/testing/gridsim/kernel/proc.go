@@ -20,6 +20,9 @@ import (
 // Read implements caller.Threads.
 func (k *Kernel) Read(tid uint32, name string) []byte {
 	t := k.threads[tid]
+	if t != nil && k.Judges && strings.HasSuffix(name, "/stat") { // it is given no processor until it wakes
+		return fmt.Appendf(nil, "%d (program) %s%s", tid, map[bool]string{true: "R", false: "S"}[t.waking], strings.Repeat(" 0", 12))
+	}
 	if t == nil || name != "status" {
 		return nil
 	}

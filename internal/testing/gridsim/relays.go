@@ -30,6 +30,11 @@ func (c *cluster) addRelay(relay config.Relay) {
 		if disk = disk.Copy(); oneOf(true, false) {
 			disk = disk.AfterPowerLoss()
 		}
+		for _, name := range disk.Files(dataDir) {
+			if rand.IntN(4) == 0 { // nor does it check them, so their readers must
+				disk.Flip(name, rand.N[int64](64), rand.IntN(8))
+			}
+		}
 		return relaynode.Run(ctx, relaynode.Options{
 			Grid: grid, Name: relay.Name, CacheBytes: oneOf[int64](100<<10, 16<<20), Log: m.log,
 			Disk: disk, CacheDir: oneOf("", dataDir, dataDir), DiskBytes: oneOf[int64](1<<20, 64<<20),

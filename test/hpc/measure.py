@@ -228,8 +228,8 @@ def sqlite(dirs: list[Path]) -> None:
 
 
 def records(dirs: list[Path]) -> None:
-    """Ranks on each machine write interleaved records of one file. Some pause after each, as if to compute the next."""
-    for kind, on_each, pause in ("uneven", 4, 0), ("uneven", 4, 0.0002), ("uneven", 16, 0), ("even", 4, 0):
+    """Ranks on each machine write interleaved records of one file. Some compute for a moment after each."""
+    for kind, on_each, pause in ("uneven", 4, 0), ("uneven", 4, 0.0002), ("uneven", 16, 0), ("uneven", 16, 0.0002), ("even", 4, 0):
         count, rounds = on_each * MACHINES, 300 if kind == "even" else 600 // on_each
         lengths = [random.randrange(23_504, 70_512, 8) if kind == "uneven" else 47_008 for _ in range(count * rounds)]
         offsets = [0, *itertools.accumulate(lengths)]
@@ -239,10 +239,11 @@ def records(dirs: list[Path]) -> None:
             with open(dirs[r % MACHINES] / kind, "r+b", buffering=0) as f:
                 for i in range(r, len(lengths), count):
                     os.pwrite(f.fileno(), i.to_bytes(8) * (lengths[i] // 8), offsets[i])
-                    if pause:
-                        time.sleep(pause)
+                    until = now() + pause
+                    while now() < until:
+                        pass
 
-        with timed(f"{count} ranks write {kind} records, pausing {pause * 1000} ms", lambda took, size=offsets[-1]: f"{size / took / 1e6:.0f} MB/s"):
+        with timed(f"{count} ranks write {kind} records, computing {pause * 1000} ms", lambda took, size=offsets[-1]: f"{size / took / 1e6:.0f} MB/s"):
             ranks(count, work)
         with open(dirs[0] / kind, "rb") as f:
             assert all(f.read(length) == i.to_bytes(8) * (length // 8) for i, length in enumerate(lengths))

@@ -62,6 +62,7 @@ func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 		refresher.Go(func() { o.IDs.Run(ctx, m.log) })
 		if m.Site == lab.Centre && len(grid.Relays) > 0 {
 			refresher.Go(func() { keepPinning(ctx, dialer, m.log) })
+			refresher.Go(func() { c.keepRereading(ctx, dialer) })
 		}
 		mount.ServeKernel(o, l.kernel, func(handlers fuse.RawFileSystem) mount.Kernel {
 			l.kernel.Attach(handlers)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -15,6 +16,8 @@ var errThroughMount = wire.Errorf(wire.NotSupported, "through a mount, a file ca
 type putter interface {
 	Write(ctx context.Context, data []byte) error
 	Skip(length int64) error
+	// copyFrom adds nothing if the reading is of another client.
+	copyFrom(ctx context.Context, from reading, offset, length int64) (int64, error)
 	Aim(*wire.Create, *wire.Expect)
 	Commit(context.Context, []*wire.Digest) (*wire.Attr, error)
 	Sites() wire.Sites
@@ -44,9 +47,26 @@ func (p ownPut) Commit(ctx context.Context, digests []*wire.Digest) (*wire.Attr,
 	return p.Put.Commit(ctx)
 }
 
+func (p ownPut) copyFrom(ctx context.Context, from reading, offset, length int64) (int64, error) {
+	if handle, ok := from.(*files.Handle); ok {
+		return p.CopyFrom(ctx, handle, offset, length)
+	}
+	return 0, nil
+}
+
+type mountPut struct{ *agent.Put }
+
+func (p mountPut) copyFrom(ctx context.Context, from reading, offset, length int64) (int64, error) {
+	if through, ok := from.(*agent.Reading); ok {
+		return p.CopyFrom(ctx, through, offset, length)
+	}
+	return 0, nil
+}
+
 func (c *Client) beginPut(ctx context.Context, create *wire.Create) (putter, error) {
 	if c.mount != nil {
-		return c.mount.Put(create)
+		put, err := c.mount.Put(create)
+		return mountPut{put}, err
 	}
 	put, err := c.engine.Put(ctx, c.caller, create)
 	return ownPut{put}, err

@@ -155,16 +155,15 @@ func (u *Upload) Write(p []byte) (n int, err error) {
 
 // CopyFrom adds the start of a range of another file, and returns how many bytes that is. The stores copy them, so they
 // do not travel to this machine. It adds none if the range is short, begins with a hole or with unsaved bytes, or cannot be
-// copied so for any other reason: then use Write. Both files must be of one [Client], with a credential of its own.
+// copied so for any other reason: then use Write. Both files must be of one [Client].
 func (u *Upload) CopyFrom(f *File, offset, length int64) (n int64, err error) {
 	defer u.dir.describe(u.ctx, &err, "save", u.name)
 	f.open.RLock()
 	defer f.open.RUnlock()
-	put, own := u.put.(ownPut)
-	if !own || f.handle == nil || f.writer == nil || len(u.sums) > 0 {
+	if f.handle == nil || len(u.sums) > 0 {
 		return 0, nil
 	}
-	return put.CopyFrom(u.ctx, f.writer, offset, length)
+	return u.put.copyFrom(u.ctx, f.handle, offset, length)
 }
 
 // Skip adds a hole, which reads as zeros and takes no space.

@@ -71,3 +71,30 @@ func TestACopyWithinTheGridDoesNotPassThroughItsMount(t *testing.T) {
 		t.Errorf("the copy does not outlast its source: %v", err)
 	}
 }
+
+func TestTwinfsCpWithinAMountLeavesTheBytesToTheStores(t *testing.T) {
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	const run, hole = 5 << 20, 1 << 20
+	g := gridtest.Start(t)
+	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	data := slices.Concat(noise(1, run), make([]byte, hole), noise(2, run))
+	source, err := os.Create(north + "/source")
+	must(t, err)
+	for _, at := range []int64{0, run + hole} {
+		_, err := source.WriteAt(data[at:at+run], at)
+		must(t, err)
+	}
+	must(t, source.Close())
+
+	g.Run("cp", south+"/source", south+"/copy")
+	if fetched := g.Metric("southmere-mount", `twinfs_content_cache_fetched_bytes_total{from="stores"}`); fetched != 0 {
+		t.Errorf("the mount fetched %v bytes", fetched)
+	}
+	g.Run("cp", south+"/copy", north+"/through-two-mounts")
+	for _, name := range []string{"copy", "through-two-mounts"} {
+		if got, err := os.ReadFile(north + "/" + name); err != nil || !bytes.Equal(got, data) {
+			t.Errorf("%s reads wrong: %v", name, err)
+		}
+	}
+}

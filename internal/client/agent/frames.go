@@ -24,6 +24,10 @@ const (
 	seekDataFrame // an offset
 	seekHoleFrame // an offset
 	replyFrame    // a wire.Reply; that of a seek has the offset as its data
+
+	// See copy.go. A reading's first reply has its number as its data.
+	copyFrame   // in an upload: a reading's number, an offset and a length
+	copiedFrame // in that reading; the reply has the length that was copied
 )
 
 const (

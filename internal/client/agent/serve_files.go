@@ -42,6 +42,8 @@ func (s *Server) receive(r *http.Request) (*wire.Reply, error) {
 			err = put.Write(ctx, payload)
 		case kind == holeFrame && numberAt(payload, 0) >= 0:
 			err = put.Skip(numberAt(payload, 0))
+		case kind == copyFrame:
+			err = s.copyInto(ctx, put, first.Caller, payload)
 		case kind == requestFrame:
 			return s.commit(r, put, payload)
 		default:
@@ -83,16 +85,23 @@ func (s *Server) commit(r *http.Request, put *files.Put, payload []byte) (*wire.
 // read serves a file until the caller hangs up. If the mount has unsaved writes to it, that fails once it is rewritten.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 	frames, out := &frameReader{from: r.Body}, &readReplies{w: w}
-	handle, err := s.openToRead(r, frames)
+	var handle *files.Handle
+	first, err := s.firstRequest(r, frames)
+	if err == nil {
+		handle, err = s.openToRead(r, first)
+	}
 	if err != nil {
 		_ = out.send(&wire.Reply{Failure: wire.FailureOf(err)}, nil) // the caller may have gone
 		return
 	}
 	defer handle.Discard()
-	out.rewrites = handle.Rewrites()
+	source, withdraw := s.offer(handle, first.Caller)
+	defer withdraw()
+	out.source, out.rewrites = source, handle.Rewrites()
 	attr := handle.Attr()
 	out.size = int64(attr.Size)
-	err = out.send(&wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(handle.Sites())}, Stale: handle.Stale()}, nil)
+	layout := &wire.Layout{Sites: uint32(handle.Sites())}
+	err = out.send(&wire.Reply{Attr: attr, Layout: layout, Stale: handle.Stale(), Data: encodeNumbers(source.number)}, nil)
 	for err == nil {
 		var kind frameKind
 		var payload []byte
@@ -102,11 +111,8 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) openToRead(r *http.Request, frames *frameReader) (*files.Handle, error) {
-	first, err := s.firstRequest(r, frames)
-	if err != nil {
-		return nil, err
-	} else if first.GetOpen() == nil {
+func (s *Server) openToRead(r *http.Request, first *wire.Request) (*files.Handle, error) {
+	if first.GetOpen() == nil {
 		return nil, errMalformed
 	}
 	file := first.GetOpen().File
@@ -122,6 +128,7 @@ func (s *Server) openToRead(r *http.Request, frames *frameReader) (*files.Handle
 
 type readReplies struct {
 	w            http.ResponseWriter
+	source       *source
 	size         int64  // when the file was opened
 	rewrites     uint64 // likewise
 	data, frames []byte // reused
@@ -134,6 +141,8 @@ func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind fra
 	var err error
 	offset, length := numberAt(payload, 0), numberAt(payload, 1)
 	switch {
+	case kind == copiedFrame:
+		offset, err = o.source.awaitCopy(ctx)
 	case offset < 0:
 		err = errMalformed
 	case kind == readFrame && length > 0 && length <= maxPayload:

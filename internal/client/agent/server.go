@@ -64,6 +64,7 @@ type Server struct {
 	guarded    atomic.Pointer[Guards]
 	signatures signatures
 	remounts   remounts
+	sources    sync.Map // of *source, by number
 }
 
 // Start serves until Close.

@@ -109,7 +109,9 @@ type block struct {
 	guesser *Ledger   // if it was fetched on a guess, until it is read
 }
 
-func (b *block) cost() int64 { return b.size + blockOverhead + int64(len(b.has))*spanOverhead }
+func (b *block) cost() int64 {
+	return allocated(b.size) + blockOverhead + int64(len(b.has))*spanOverhead
+}
 
 // New returns a cache that keeps so many bytes in memory. The disk may be nil.
 func New(memory int64, disk *Disk) *Cache {
@@ -266,7 +268,7 @@ func (c *Cache) admit(b *block) bool {
 		if victim.guesser != nil && (victim.has != nil || !c.disk.leaveGuess(victim.blockKey, victim.guesser)) {
 			victim.guesser.add(victim.size)
 		}
-		if victim.size == b.size {
+		if b.data == nil && allocated(victim.size) == allocated(b.size) {
 			b.data = victim.takeData()
 		}
 	}
@@ -299,8 +301,9 @@ func (c *Cache) remove(b *block) {
 // fill fetches a block, from the disk if it is there. A failure is not remembered.
 func (c *Cache) fill(b *block, fetch func() error) {
 	if b.data == nil {
-		b.data = make([]byte, b.size)
+		b.data = make([]byte, allocated(b.size))
 	}
+	b.data = b.data[:b.size]
 	onDisk := b.has == nil && c.disk.read(b.blockKey, b.data)
 	if !onDisk {
 		b.err = fetch()

@@ -42,6 +42,8 @@ const (
 	// A transfer over quickTransfer takes long enough to be worth another processor.
 	quickTransfer = 64 << 10
 	maxSpares     = 128
+	// usualRead is the most that cat and the like ask for. Hundreds of such reads may be waiting, and none should keep a megabyte.
+	usualRead = 256 << 10
 	// A turn that has found backlog requests in a row adds another.
 	backlog  = 8
 	maxTurns = 8
@@ -84,6 +86,8 @@ type Device struct {
 	log      *slog.Logger
 	settings fuse.InitIn
 	buffers  sync.Pool // of *[]byte that hold the largest message
+
+	readBuffers sync.Pool // likewise, for the reply to a usualRead
 
 	releasing func(handle uint64)    // may be nil
 	admits    func(fuse.Caller) bool // may be nil
@@ -142,6 +146,7 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	d.background.limit = uint64(max(o.MaxBackground/2, 1))
 	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
 	d.buffers.New = func() any { return new(make([]byte, size)) }
+	d.readBuffers.New = func() any { return new(make([]byte, usualRead+headroom)) }
 	d.sleeper.step = d.readForSleeper
 	if d.conn, err = d.file.SyscallConn(); err == nil {
 		err = d.greet()

@@ -133,9 +133,13 @@ func (w *worker) answer(request []byte) {
 		defer w.inProgress.Add(-1)
 	}
 	reply := w.out[:]
-	if payloadWanted(request) > len(reply)-headroom {
-		buffer := w.buffers.Get().(*[]byte)
-		defer w.buffers.Put(buffer)
+	if wanted := payloadWanted(request); wanted > len(reply)-headroom {
+		pool := &w.buffers
+		if wanted <= usualRead {
+			pool = &w.readBuffers
+		}
+		buffer := pool.Get().(*[]byte)
+		defer pool.Put(buffer)
 		reply = *buffer
 	}
 	unique, write := header(request).Unique, writerOfReply(header(request).Opcode)

@@ -36,9 +36,14 @@ func (r *run) streamFiles(ctx context.Context) {
 			data = nil
 		}
 		names := []string{name}
-		if copier, ok := oneOf(clients...).Objects.(adapter.Copier); ok && data != nil {
+		by := oneOf(clients...)
+		copier, ok := by.Objects.(adapter.Copier)
+		if by.Kind == adapter.KindMount {
+			copier, ok = rangeCopier{by.Syscalls}, true
+		}
+		if ok && data != nil {
 			if onStores, stale, err := copier.Copy(name, name+"-copy"); err == nil && !stale {
-				r.trace.printf("the stores copied %d bytes of %s", onStores, name)
+				r.trace.printf("the stores copied %d bytes of %s for %s", onStores, name, by.Name)
 				names = append(names, name+"-copy", name+"-copy")
 			}
 		}

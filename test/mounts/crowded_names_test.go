@@ -3,7 +3,6 @@ package mounts
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"regexp"
 	"sync"
@@ -22,10 +21,7 @@ const crowd = 8
 func inCrowds(t *testing.T, round func(t *testing.T, dir, elsewhere string)) {
 	gridtest.Long(t)
 	t.Parallel()
-	spare, err := net.Listen("tcp", "127.0.0.1:0")
-	succeed(t, err)
-	succeed(t, spare.Close())
-	g, metrics := gridtest.Start(t, "--stores=1", "--rtt=2ms"), spare.Addr().String()
+	g, metrics := gridtest.Start(t, "--stores=1", "--rtt=2ms"), gridtest.FreeAddress(t)
 	mount := g.AddMount(gridtest.South, "--default-permissions=false", "--metrics", metrics)
 	enough := regexp.MustCompile(`\ntwinfs_mount_early_lookups_total \d{3}`)
 	for i := range 1000 {

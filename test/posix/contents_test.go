@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -155,10 +154,7 @@ type cachingMount struct {
 }
 
 func mountCaching(t *testing.T, g *gridtest.Grid, cacheDir string) cachingMount {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address := listener.Addr().String()
-	must(t, listener.Close())
+	address := gridtest.FreeAddress(t)
 	return cachingMount{mountAgain(t, g, "--cache-dir", cacheDir, "--metrics", address), "http://" + address}
 }
 

@@ -221,7 +221,8 @@ func restoreOlderThenNewer(t *testing.T) (g *copyGrid, note string, restoreAgain
 		g.Wipe(voters[:emptied]...)
 		g.Run("restore", file, voters[0])
 		g.Start(voters...)
-		return g.WaitFor("two-site mode", (*status.Report).Healthy).UnusedRestores[voters[0]]
+		g.WaitFor("two-site mode", (*status.Report).Healthy)
+		return g.Status().UnusedRestores[voters[0]] // only that server knows, and a wait may not have heard it
 	}
 	restore(older, 4)
 	return g, restore(newer, 1), func() { restore(newer, 4) }

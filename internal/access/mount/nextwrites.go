@@ -59,7 +59,8 @@ func (c *call) NextWrites() ranges.Set {
 		others = slices.DeleteFunc(others, func(id thread) bool {
 			t := caller.Thread{ID: id, Of: c.fs.threads}
 			in, asleep := t.CallIfAsleep()
-			if r, ok := t.WritesTo(in, c.fs.stIno(n.Ino)); ok {
+			// The file has that number on another mount too, whose writer a guess would only hold up.
+			if r, ok := t.WritesTo(in, c.fs.stIno(n.Ino)); ok && c.fs.inodes.NodeAt(id, int32(in.Args[0])) == n.ID {
 				next = append(next, r)
 			}
 			return asleep

@@ -103,7 +103,8 @@ crowd() {
 	head -c 200M /dev/urandom >"$work/input"
 	ada "twinfs cp $work/input input" >/dev/null 2>&1
 	chmod -R a+rX "$work/grid" # so that each can use the centre's credential, as a machine's mount would
-	timed "$count readers" "cd /; seq $count | xargs -P0 -n1 bash -o pipefail -c 'twinfs --config $TWINFS_CONFIG --credential centre cat /ada/input | cmp - $work/input'"
+	# They give way to the relays, which would have machines of their own.
+	timed "$count readers" "cd /; seq $count | xargs -P0 -n1 nice -n 19 bash -o pipefail -c 'twinfs --config $TWINFS_CONFIG --credential centre cat /ada/input | cmp - $work/input'"
 }
 
 for part; do

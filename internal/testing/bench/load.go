@@ -20,6 +20,8 @@ type load struct {
 	*run
 	uid int // if not zero, whom it saves as
 
+	began time.Time // its job, if it has one
+
 	mu     sync.Mutex
 	saves  []save // the confirmed
 	failed []int

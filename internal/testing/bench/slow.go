@@ -50,6 +50,9 @@ func (s SlowNode) Run(ctx context.Context) (*Course, error) {
 	stopRecording = record(ctx, s.Gauge)
 	err := s.measureSlowed(ctx, c, slow)
 	c.failovers("slow", stopRecording())
+	if err == nil {
+		c.figure("slow: back to normal, s after the pause", slow.backlogLasts(healthy.dueBetween(healthy.began, time.Now()).P99).Seconds())
+	}
 	return c, cmp.Or(err, s.Mend(context.WithoutCancel(ctx)))
 }
 
@@ -79,6 +82,7 @@ func (c *Course) failovers(name string, readings []stamped) {
 
 // job saves the files that fall due in a span of time, however long that takes.
 func (l *load) job(ctx context.Context, start time.Time, span time.Duration) error {
+	l.began = start
 	_, _, err := each(ctx, l.workers, int(math.Ceil(l.Rate*span.Seconds())), noLimit, func(w *worker, n int) error {
 		due := dueAt(start, n, l.Rate)
 		if err := sleep(ctx, time.Until(due)); err != nil {
@@ -100,12 +104,28 @@ func (l *load) dueBetween(from, to time.Time) Latency {
 	return latencyOf(took)
 }
 
-// longestPause returns the longest time in which no save was confirmed.
-func (l *load) longestPause(last time.Time) (longest time.Duration) {
+// longestPause returns the longest time in which no save was confirmed, and when that ended.
+func (l *load) longestPause() (longest time.Duration, end time.Time) {
+	last := l.began
 	for _, s := range l.saves { // in the order of their ends
-		longest, last = max(longest, s.to.Sub(last)), s.to
+		if s.to.Sub(last) >= longest {
+			longest, end = s.to.Sub(last), s.to
+		}
+		last = s.to
 	}
-	return longest
+	return longest, end
+}
+
+// backlogLasts returns how long after the longest pause files fell due whose p99 was over twice the usual, by tenths of a second.
+func (l *load) backlogLasts(usualP99 float64) (lasts time.Duration) {
+	const step = 100 * time.Millisecond
+	_, end := l.longestPause()
+	for after := step; end.Add(after - step).Before(l.saves[len(l.saves)-1].to); after += step {
+		if l.dueBetween(end.Add(after-step), end.Add(after)).P99 > 2*usualP99 {
+			lasts = after
+		}
+	}
+	return lasts
 }
 
 func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) error {
@@ -119,7 +139,8 @@ func (s SlowNode) measure(ctx context.Context, c *Course, name string, l *load) 
 	c.figure(name+": p50, ms", all.P50)
 	c.figure(name+": p99, ms", all.P99)
 	c.figure(name+": slowest, ms", all.Max)
-	c.figure(name+": longest pause, s", l.longestPause(start).Seconds())
+	pause, _ := l.longestPause()
+	c.figure(name+": longest pause, s", pause.Seconds())
 	bySecond, worst := Series{Name: name + ": p99, ms"}, 0.0
 	for at := time.Duration(0); at < s.Limit; at += time.Second {
 		p99 := l.dueBetween(start.Add(at), start.Add(at+time.Second)).P99

@@ -200,7 +200,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)
 	s.tasks.start(s.withheld.Run)
-	c.Withheld = s.withheld.Shares
+	c.Withheld = &s.withheld
 	c.Overloaded, c.OutOfRoom, c.Backup = s.load.overloaded, holder.OutOfRoom, restored
 	c.Flagged = func() bool { return s.driver.flagged.Swap(false) }
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk, trail}, h, holder.Now())

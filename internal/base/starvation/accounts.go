@@ -1,10 +1,12 @@
 package starvation
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -25,11 +27,17 @@ const (
 type accounts struct {
 	busy, idle, stolen float64 // of the processors that the process may use
 	own                float64
+	processors         int     // how many those are
 	group, throttles   float64 // its control group's time, and how often that was throttled
 }
 
 func (a accounts) since(b accounts) accounts {
-	return accounts{a.busy - b.busy, a.idle - b.idle, a.stolen - b.stolen, a.own - b.own, a.group - b.group, a.throttles - b.throttles}
+	return accounts{a.busy - b.busy, a.idle - b.idle, a.stolen - b.stolen, a.own - b.own, a.processors, a.group - b.group, a.throttles - b.throttles}
+}
+
+// filled returns for how long some of the process's own work could have kept it waiting. Go may run more threads than there are processors.
+func (a accounts) filled(work time.Duration, threads int) time.Duration {
+	return work / time.Duration(min(threads, cmp.Or(a.processors, threads)))
 }
 
 // withheld returns the shares for one period, given that for which the process was seen to be stopped.
@@ -61,6 +69,7 @@ func readAccounts() accounts {
 	}
 	for number, cpu := range stat.CPU {
 		if allowed.IsSet(int(number)) {
+			a.processors++
 			a.busy += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 			a.idle += cpu.Idle + cpu.Iowait
 			a.stolen += cpu.Steal

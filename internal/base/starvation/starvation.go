@@ -30,13 +30,21 @@ const (
 	period = time.Second
 	// memory is the time in which the share moves most of the way to a new level.
 	memory = 5 * time.Second
+	// The share starts from zero, so for settling periods a new server would seem quieter than its neighbours.
+	settling = 8
 )
 
 // InVirtualTime is for simulations, whose servers must learn nothing from the real machine.
 var InVirtualTime atomic.Bool
 
 // A Gauge follows the share of the time that is withheld. The zero value is ready to be run.
-type Gauge struct{ share, felt smoothed }
+type Gauge struct {
+	share, felt smoothed
+	periods     atomic.Int64
+}
+
+// Settled reports whether the shares can be compared with another server's.
+func (g *Gauge) Settled() bool { return g.periods.Load() >= settling }
 
 // Shares are from 0 to 1. The first is what the server would lose at work, and the second what its present
 // work loses. They differ on an idle machine, from which a hypervisor may steal half of very little.
@@ -54,13 +62,14 @@ func (g *Gauge) Run(ctx context.Context) {
 			for range naps {
 				from, usedBefore := time.Now(), used()
 				wait.Sleep(ctx, nap)
-				n.note(time.Since(from), (used()-usedBefore)/time.Duration(runtime.GOMAXPROCS(0)))
+				n.note(time.Since(from), before.filled(used()-usedBefore, runtime.GOMAXPROCS(0)))
 			}
 		}
 		after := read()
 		share, felt := after.since(before).withheld(n.share())
 		g.share.note(share)
 		g.felt.note(felt)
+		g.periods.Add(1)
 		before = after
 	}
 }

@@ -1,6 +1,7 @@
 package starvation
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -56,8 +57,18 @@ func TestANapThatOwnWorkHasLengthenedIsNotLost(t *testing.T) {
 	}
 }
 
+func TestX4800OwnWorkOnFewerProcessorsThanThreadsIsNotLost(t *testing.T) {
+	for _, c := range []struct{ processors, threads int }{{1, 4}, {8, 32}, {8, 4}, {0, 4}} {
+		var n napper
+		work := 10 * nap * time.Duration(min(cmp.Or(c.processors, c.threads), c.threads))
+		if n.note(10*nap, accounts{processors: c.processors}.filled(work, c.threads)); n.share() != 0 {
+			t.Errorf("with %+v the share is %v", c, n.share())
+		}
+	}
+}
+
 func TestTheKernelsAccountsCanBeRead(t *testing.T) {
-	if a := readAccounts(); a.busy <= 0 || a.idle <= 0 || a.own <= 0 {
+	if a := readAccounts(); a.busy <= 0 || a.idle <= 0 || a.own <= 0 || a.processors == 0 {
 		t.Errorf("they are %+v", a)
 	}
 }

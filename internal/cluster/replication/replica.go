@@ -117,8 +117,8 @@ type Config struct {
 	EndCacheLeases func(now time.Duration) time.Duration
 	// Overloaded, if set, reports whether the server has lately had more work than its processors could do.
 	Overloaded func() bool
-	// Withheld, if set, returns the share of its time that the server's machine has lately kept from it, and how much of that its work has felt.
-	Withheld func() (share, felt float64)
+	// Withheld, if set, tells what the server's machine has lately kept from it.
+	Withheld Gauge
 	// Flagged, if set, reports whether the server has given a flagged answer since the last call.
 	Flagged func() bool
 	// OutOfRoom, if set, reports whether a server says that its disk is full. It does so even if it cannot run.

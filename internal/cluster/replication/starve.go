@@ -14,6 +14,14 @@ import (
 // All of that needs others that are far quieter, so a grid that is starved throughout stays as it is.
 // See journal/458-starved-servers.md and journal/612-theft-that-wanders.md.
 
+// A Gauge measures a server's starvation.
+type Gauge interface {
+	// Shares returns the share of its time that is withheld, and the share that its present work has felt.
+	Shares() (share, felt float64)
+	// Settled reports whether it has measured for long enough.
+	Settled() bool
+}
+
 // A contrast is how much a server must lose, in thousandths of its time, and the percentage of that which a quieter one stays under.
 type contrast struct{ least, percent uint32 }
 
@@ -29,14 +37,14 @@ var (
 const yieldEvery = 2 * time.Minute
 
 func (r *Replica) describeStarvation(state *wire.JournalState) {
-	if r.Withheld != nil {
-		share, _ := r.Withheld()
+	if r.Withheld != nil && r.Withheld.Settled() {
+		share, _ := r.Withheld.Shares()
 		state.Withheld = new(uint32(1000 * share))
 	}
 	state.YieldedStarved = r.ownGait.ticked < r.ownGait.yieldedUntil
 }
 
-// withheldFrom returns a server's share, or false if it is not heard, or is of a release that does not say.
+// withheldFrom returns a server's share, or false if it is not heard, is new, or is of a release that does not say.
 func (r *Replica) withheldFrom(now time.Duration, member membership.ID) (share uint32, known bool) {
 	said := r.voter.Gossip(member).GetJournal()
 	if member == r.ID {
@@ -78,7 +86,7 @@ func (p *primary) heirs(now time.Duration, c contrast) (heirs membership.Set) {
 	if p.Withheld == nil {
 		return 0
 	}
-	_, felt := p.Withheld()
+	_, felt := p.Withheld.Shares()
 	for member := range p.losingLess(now, uint32(1000*felt), c, p.waitFor.Without(p.ID)).All() {
 		said := p.voter.Gossip(member).GetJournal()
 		if p.sound(now, member) && said.GetWilling() && !p.limps(member) && !p.isFull(member) {
@@ -115,7 +123,7 @@ func (p *primary) yieldIfStarved(now time.Duration) {
 		}
 	}
 	if heirs := cmp.Or(p.heirs(now, starvedPrimary), p.heirs(now, hungryPrimary)); heirs != 0 {
-		_, felt := p.Withheld()
+		_, felt := p.Withheld.Shares()
 		p.Log.Warn("handing over, as this server's machine is starved", "share", felt)
 		p.ownGait.yieldedUntil = now + yieldEvery
 		p.resign(now, heirs)

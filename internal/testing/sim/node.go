@@ -79,7 +79,7 @@ func (n *node) start() {
 		p.replica, err = replication.New(replication.Config{
 			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Stores: p, Log: log,
 			Overloaded: func() bool { return w.Overloaded.Has(n.member) },
-			Withheld:   func() (share, felt float64) { return w.Withheld[n.member], w.Withheld[n.member] * (1 - w.Unfelt) },
+			Withheld:   gauge{w, n.member},
 		}, n.disk, p, n.clock())
 	}
 	if err != nil {
@@ -249,3 +249,15 @@ func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 }
 
 func (p *process) WallTime() time.Time { return time.Unix(0, int64(p.world.now-p.world.setBack)) }
+
+type gauge struct {
+	world  *World
+	member membership.ID
+}
+
+func (g gauge) Settled() bool { return !g.world.Unsettled.Has(g.member) }
+
+func (g gauge) Shares() (share, felt float64) {
+	share = g.world.Withheld[g.member]
+	return share, share * (1 - g.world.Unfelt)
+}

@@ -58,6 +58,13 @@ func TestAStarvedPrimaryHandsOverForALesserGainThatLasts(t *testing.T) {
 	})
 }
 
+func TestAServerThatHasJustStartedIsNotTakenForAQuietOne(t *testing.T) {
+	tell(t, func(s story) {
+		s.Withheld, s.Unsettled = [W]float64{N1: 0.9, S1: 0.9, S2: 0.9}, only(N2)
+		s.keepsMembership(20 * time.Second)
+	})
+}
+
 func TestAnIdlePrimaryKeepsTheLeaseUntilItsWorkFeelsTheTheft(t *testing.T) {
 	tell(t, func(s story) {
 		s.Withheld, s.Unfelt = [W]float64{N1: 0.4}, 0.75

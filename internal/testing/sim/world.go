@@ -51,6 +51,7 @@ type World struct {
 	Overloaded membership.Set // the servers that say so
 	Withheld   [W]float64     // the share of its time that each says its machine keeps from it
 	Unfelt     float64        // the part of that which holds no work up
+	Unsettled  membership.Set // those that have not yet measured it
 
 	now    time.Duration
 	events eventQueue

@@ -11,13 +11,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// keepSaving saves files that need the stores, and reads each back at the other site, until the test ends.
-func keepSaving(t *testing.T, g *gridtest.Grid) {
+// keepSaving saves files that need the stores, and reads each back at the other site, until it is stopped or the test ends.
+func keepSaving(t *testing.T, g *gridtest.Grid) (stop func()) {
 	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
@@ -39,6 +40,7 @@ func keepSaving(t *testing.T, g *gridtest.Grid) {
 		})
 	}
 	t.Cleanup(func() { stop(); writers.Wait() })
+	return stop
 }
 
 func TestTheStatusNamesASlowStoreUntilItKeepsUp(t *testing.T) {
@@ -50,7 +52,7 @@ func TestTheStatusNamesASlowStoreUntilItKeepsUp(t *testing.T) {
 		t.Run(slowness, func(t *testing.T) {
 			t.Parallel()
 			g := gridtest.Start(t)
-			keepSaving(t, g)
+			stopSaving := keepSaving(t, g)
 			named := func(r *status.Report) bool {
 				return slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.Name == store && n.Slow })
 			}
@@ -60,6 +62,8 @@ func TestTheStatusNamesASlowStoreUntilItKeepsUp(t *testing.T) {
 				t.Errorf("the grid is %s, and the status advises %q", r.Mode, r.ToDo)
 			}
 			g.Run("lab", "slow", store)
+			// A marked store gets a request only by chance, and on busy processors any may be slow. With none at all, the mark lapses.
+			defer time.AfterFunc(10*time.Second, stopSaving).Stop()
 			g.WaitFor("the store to be cleared", func(r *status.Report) bool { return r.Primary != "" && !named(r) })
 		})
 	}

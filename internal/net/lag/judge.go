@@ -10,8 +10,10 @@ import (
 const (
 	// A finding changes once so many of a store's heartbeats in a row have spoken against it.
 	convincedBy = 4
+	// A marked store has little work, so one prompt heartbeat clears it if none has been slow for staleAfter.
+	staleAfter = 5 * time.Second
 	// evidenceLasts is how long a finding outlives the last work that bore on it.
-	evidenceLasts = time.Minute
+	evidenceLasts = 35 * time.Second
 	// comparable is how old a neighbour's time may be, if a store's is to be held against it.
 	comparable = 3 * time.Second
 	// siteTypicalLasts keeps the cost of a heartbeat from growing with the site.
@@ -43,6 +45,7 @@ type finding struct {
 	took     time.Duration
 	measured bool
 	at       time.Duration
+	slowAt   time.Duration // when it was last beyond the limit
 	slow     bool
 	against  int // heartbeats in a row
 }
@@ -52,9 +55,12 @@ func (f *finding) weigh(usual, slack time.Duration) {
 	if f.slow { // it has little work now, so it must do that well
 		limit = 2*usual + slack/2
 	}
+	if f.took > limit {
+		f.slowAt = f.at
+	}
 	if f.against++; f.took > limit == f.slow {
 		f.against = 0
-	} else if f.against == convincedBy {
+	} else if f.against == convincedBy || f.slow && f.at-f.slowAt >= staleAfter {
 		f.slow, f.against = !f.slow, 0
 	}
 }
@@ -86,12 +92,16 @@ func (j *Judge) Hear(now time.Duration, store uint32, site int, has Marks, said 
 			j.stores = map[uint32]*judged{}
 		}
 		j.stores[store] = s
-		s.findings[puts], s.findings[reads] = finding{at: now, slow: has.Writes}, finding{at: now, slow: has.Reads}
+		s.findings[puts], s.findings[reads] = finding{at: now, slowAt: now, slow: has.Writes}, finding{at: now, slowAt: now, slow: has.Reads}
 	}
 	j.noteSightings(said.GetForwards())
 	times := [measures]time.Duration{puts: time.Duration(said.GetPuts()), streams: time.Duration(said.GetStreams()), reads: time.Duration(said.GetReads())}
-	if len(s.sightings) > 0 && times[puts] > 0 {
-		times[transit] = max(typical(s.sightings)-times[puts], 1)
+	own := times[puts]
+	if last := s.findings[puts]; own == 0 && now-last.at < comparable { // the sender's word of a put often comes a heartbeat later
+		own = last.took
+	}
+	if len(s.sightings) > 0 && own > 0 {
+		times[transit] = max(typical(s.sightings)-own, 1)
 	}
 	s.sightings = s.sightings[:0]
 	for m, took := range times {

@@ -121,6 +121,25 @@ func TestTheJudgeTellsASlowPathFromASlowDisk(t *testing.T) {
 	r.want(t, "in the end", Marks{}, Marks{Writes: true}, Marks{Writes: true, Reads: true})
 }
 
+func TestX4801AStoreThatGetsAPutNowAndThenIsMarkedAndCleared(t *testing.T) {
+	var r trial
+	quick := putsIn(2 * ms)
+	usual := &wire.StoreTimes{Forwards: map[uint32]int64{0: int64(11 * ms), 1: int64(11 * ms)}}
+	put := func(took time.Duration) {
+		seen := usual.CloneVT()
+		seen.Forwards[2] = int64(took)
+		r.beats(1, quick, quick, quick, seen) // so the sender is heard just after the store
+		r.beats(7, quick, quick, nil, usual)
+	}
+	put(11 * ms)
+	for range convincedBy {
+		put(600 * ms)
+	}
+	r.want(t, "while its path is slow", Marks{}, Marks{}, Marks{Writes: true, Reads: true})
+	put(11 * ms)
+	r.want(t, "once that is mended", Marks{}, Marks{}, Marks{})
+}
+
 func TestANewJudgeKeepsAMarkUntilItKnowsBetter(t *testing.T) {
 	var r trial
 	r.Hear(0, 0, 0, Marks{Writes: true, Reads: true}, nil)

@@ -4,10 +4,12 @@
 //
 // Invariants:
 //   - A request is kept for at most KeptFor, and is then refused. Its place stays for placeLasts, in which its client asks again.
+//     After that it bars nobody, but is remembered. If slow waiters went to the back, each would be behind another for ever.
+//     One that comes back within slowPlaceLasts is waited for as long from then on, and one that is slower not at all.
 //   - A request waits behind an earlier one that conflicts with it, unless its owner has a lock on the file, or the earlier one is stuck.
 //     So the queue makes no deadlock: if the holder is waiting for a later request, that is let through after stuckAfter.
 //   - A request that has been kept is never granted. Its client may have frozen meanwhile, and would hold the lock until its
-//     session ended. It is summoned to ask again instead, and if it does not, it costs the others only placeLasts.
+//     session ended. It is summoned to ask again instead, and if it does not, it costs the others only the time that its place lasts.
 //
 // See journal/542-locks-are-queued.md.
 package lockqueue
@@ -22,10 +24,12 @@ import (
 
 const (
 	// KeptFor is short, since a caller who is interrupted waits for the answer.
-	KeptFor    = 200 * time.Millisecond
-	placeLasts = 500 * time.Millisecond
-	stuckAfter = time.Second
-	sweepEvery = 10 * time.Millisecond
+	KeptFor        = 200 * time.Millisecond
+	placeLasts     = 500 * time.Millisecond
+	slowPlaceLasts = 2 * time.Second
+	forgottenAfter = 10 * time.Second
+	stuckAfter     = time.Second
+	sweepEvery     = 10 * time.Millisecond
 	// Beyond these, a waiter has no place, and only asks again.
 	maxPerFile, maxPlaces = 4096, 1 << 16
 )
@@ -54,6 +58,8 @@ type place[R any] struct {
 	kept    bool // that request is, until then
 	until   time.Duration
 	leftAt  time.Duration
+	lasts   time.Duration // after that
+	lapsed  bool
 
 	blocker locks.Claim // the lock that was last in its way, if any
 	since   time.Duration
@@ -93,12 +99,17 @@ func (q *Queue[R]) Ask(now time.Duration, request R, t *Ticket, ino uint64, s lo
 		if at >= maxPerFile || q.places >= maxPlaces {
 			return Refuse
 		}
-		line = append(line, &place[R]{wants: s.Wants})
+		line = append(line, &place[R]{wants: s.Wants, lasts: placeLasts})
 		q.store(ino, line)
 		q.places++
 	}
 	p := line[at]
-	if p.leftAt = now; p.blocker != s.Blocker {
+	if p.lapsed {
+		if p.lasts = 0; now-p.leftAt < slowPlaceLasts {
+			p.lasts = slowPlaceLasts
+		}
+	}
+	if p.leftAt, p.lapsed = now, false; p.blocker != s.Blocker {
 		p.blocker, p.since = s.Blocker, now
 	}
 	switch {
@@ -112,7 +123,7 @@ func (q *Queue[R]) Ask(now time.Duration, request R, t *Ticket, ino uint64, s lo
 }
 
 func isBehind[R any](now time.Duration, wants locks.Claim, earlier []*place[R]) bool {
-	return slices.ContainsFunc(earlier, func(p *place[R]) bool { return p.wants.Conflicts(wants) && !p.isStuck(now) })
+	return slices.ContainsFunc(earlier, func(p *place[R]) bool { return p.wants.Conflicts(wants) && !p.lapsed && !p.isStuck(now) })
 }
 
 func (q *Queue[R]) store(ino uint64, line []*place[R]) {
@@ -156,15 +167,20 @@ func (q *Queue[R]) Next(now time.Duration) (request R, ok bool) {
 func (q *Queue[R]) sweep(now time.Duration) {
 	for _, ino := range slices.Sorted(maps.Keys(q.byFile)) {
 		before := len(q.byFile[ino])
-		line := slices.DeleteFunc(q.byFile[ino], func(p *place[R]) bool { return !p.kept && now-p.leftAt >= placeLasts })
+		line := slices.DeleteFunc(q.byFile[ino], func(p *place[R]) bool { return p.lapsed && now-p.leftAt >= forgottenAfter })
 		q.store(ino, line)
-		if q.places -= before - len(line); len(line) < before {
-			q.Changed(now, ino)
-		}
+		q.places -= before - len(line)
+		opened := false
 		for _, p := range line {
-			if p.kept && now >= p.until {
+			switch {
+			case p.kept && now >= p.until:
 				q.wake(now, p)
+			case !p.kept && !p.lapsed && now-p.leftAt >= p.lasts:
+				p.lapsed, opened = true, true
 			}
+		}
+		if opened {
+			q.Changed(now, ino)
 		}
 	}
 }

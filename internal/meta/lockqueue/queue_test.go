@@ -27,10 +27,18 @@ type story struct {
 	now     time.Duration
 	left    map[uint64]bool
 	granted []uint64
+
+	trips  map[uint64]time.Duration // from a refusal until its owner's next request comes
+	coming []arrival
+}
+
+type arrival struct {
+	*request
+	at time.Duration
 }
 
 func newStory(t *testing.T) *story {
-	return &story{t: t, keys: kv.NewDraft(new(kv.Memory)), left: map[uint64]bool{}}
+	return &story{t: t, keys: kv.NewDraft(new(kv.Memory)), left: map[uint64]bool{}, trips: map[uint64]time.Duration{}}
 }
 
 func (s *story) run(r *request) {
@@ -45,7 +53,11 @@ func (s *story) run(r *request) {
 	}
 	switch {
 	case (verdict == Refuse || verdict == Summon) && !s.left[r.session]:
-		s.run(&request{session: r.session, kind: r.kind})
+		if again := (&request{session: r.session, kind: r.kind}); s.trips[r.session] == 0 {
+			s.run(again)
+		} else {
+			s.coming = append(s.coming, arrival{again, s.now + s.trips[r.session]})
+		}
 	case verdict == Grant:
 		if err := locks.Set(s.keys, file, r.session, 0, l); errors.Is(err, wire.Locked) {
 			s.t.Fatalf("session %d was let through to a lock that is taken", r.session)
@@ -65,6 +77,9 @@ func (s *story) ask(kind wire.Lock_Kind, sessions ...uint64) {
 
 func (s *story) pass(d time.Duration) {
 	for end := s.now + d; ; s.now += sweepEvery {
+		for ; len(s.coming) > 0 && s.coming[0].at <= s.now; s.coming = s.coming[1:] {
+			s.run(s.coming[0].request)
+		}
 		for r, ok := s.queue.Next(s.now); ok; r, ok = s.queue.Next(s.now) {
 			s.run(r)
 		}
@@ -152,4 +167,48 @@ func TestAWaiterWhoFreezesIsNotGivenTheLock(t *testing.T) {
 	s.expect(1)
 	s.pass(placeLasts + sweepEvery)
 	s.expect(3)
+	if s.pass(forgottenAfter); !s.queue.IsEmpty() {
+		t.Error("the queue has kept its place")
+	}
+}
+
+func TestX4900SlowWaitersDoNotKeepEachOtherFromAFreeLock(t *testing.T) {
+	for _, trip := range []time.Duration{placeLasts + KeptFor/2, 2 * slowPlaceLasts} {
+		const waiters = 8
+		s := newStory(t)
+		for session := range uint64(1 + waiters) {
+			s.trips[session+1] = trip
+			s.ask(wire.Lock_EXCLUSIVE, session+1)
+			s.pass((trip + KeptFor) / waiters)
+		}
+		for range waiters {
+			if len(s.granted) != 1 {
+				t.Fatalf("with a trip of %v, the lock came free and went to %v", trip, s.granted)
+			}
+			holder := s.granted[0]
+			s.granted = nil
+			s.ask(wire.Lock_UNLOCK, holder)
+			s.pass(2 * (trip + KeptFor))
+		}
+	}
+}
+
+func TestASlowWaiterHasItsTurnAmongQuickOnes(t *testing.T) {
+	s := newStory(t)
+	s.trips[2] = 2 * placeLasts
+	s.ask(wire.Lock_EXCLUSIVE, 1, 2, 3)
+	s.pass(s.trips[2] + KeptFor + KeptFor/2) // so it has come back once
+	s.ask(wire.Lock_UNLOCK, 1)
+	s.pass(s.trips[2])
+	s.expect(1, 2)
+}
+
+func TestAVerySlowWaiterHoldsNobodyUp(t *testing.T) {
+	s := newStory(t)
+	s.trips[2] = 2 * slowPlaceLasts
+	s.ask(wire.Lock_EXCLUSIVE, 1, 2, 3)
+	s.pass(s.trips[2] + KeptFor + KeptFor/2)
+	s.ask(wire.Lock_UNLOCK, 1)
+	s.pass(sweepEvery)
+	s.expect(1, 3)
 }

@@ -19,6 +19,7 @@ func applyNow(t tester, l *DB, key, value []byte) {
 	l.Append([]*wire.Record{{Epoch: 1, Seq: last + 1, Changes: kv.Changes(nil).Append(key, value)}})
 	l.Commit(last + 1)
 	must(t, l.waitApplied(context.Background()))
+	l.cut(last + 1) // empties the overlay, which would answer before any vacancy was asked
 }
 
 func TestOneLookShowsThatTheNextNumbersAreUnused(t *testing.T) {
@@ -62,6 +63,36 @@ func TestAVacancyDoesNotHideWhatAnOlderViewHas(t *testing.T) {
 	newer.Get([]byte(inodeKey(1, 6)))
 	if _, has := older.Get([]byte(inodeKey(1, 7))); !has {
 		t.Error("the older view has lost a key that was deleted after it began")
+	}
+}
+
+func TestAnOlderViewsVacancyDoesNotHideALaterKey(t *testing.T) {
+	l := openDatabase(t, vfs.NewMem(), Options{})
+	older := l.View(Latest)
+	defer older.Close()
+	applyNow(t, l, []byte(inodeKey(1, 7)), []byte("file"))
+	older.seekVacancy([]byte(inodeKey(1, 6)))
+	newer := l.View(Latest)
+	defer newer.Close()
+	newer.ExpectCreations()
+	if _, has := newer.Get([]byte(inodeKey(1, 7))); !has {
+		t.Error("a number that is in use seems free")
+	}
+}
+
+func TestAVacancyDoesNotHideWhatAViewHadBeforeAnImport(t *testing.T) {
+	source, target := openDatabase(t, vfs.NewMem(), small), openDatabase(t, vfs.NewMem(), small)
+	applyNow(t, source, []byte(inodeKey(2, 7)), []byte("file"))
+	applyNow(t, target, []byte(inodeKey(1, 7)), []byte("file"))
+	older := target.View(Latest)
+	defer older.Close()
+	must(t, target.Import(t.Context(), stream(export(t, source, 0))))
+	newer := target.View(Latest)
+	defer newer.Close()
+	newer.Get([]byte(inodeKey(1, 6)))
+	older.ExpectCreations()
+	if _, has := older.Get([]byte(inodeKey(1, 7))); !has {
+		t.Error("the older view has lost a key that the import removed")
 	}
 }
 

@@ -141,15 +141,20 @@ func TestARunAheadOutlastsOnlyWhatItsSaveDoesNotSeeOfAStore(t *testing.T) {
 			return catalog.Register(tx, "north", 0, &wire.RegisterStore{Boot: 2, Address: "north:1"})
 		}), false, false},
 	} {
-		r := newRig(t)
-		s := r.connect()
-		dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
-		s.do(s.saveOf(dir, false))
-		save := s.saveOf(dir, false)
-		id := s.sendAhead(save)
-		c.meanwhile(r, save.GetCreate().Save.Uploads[0].Receipts[0].Copy)
-		if stood, failure := s.stands(id), s.replies[id].Failure; stood != c.stands || (failure == nil) != c.saves {
-			t.Errorf("%s. The run ahead stood: %v, and the save's failure is %v", name, stood, failure)
+		for _, warm := range []bool{false, true} { // the store's row is a new finding, or one that was kept
+			r := newRig(t)
+			s := r.connect()
+			dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+			if warm {
+				s.do(s.saveOf(dir, false))
+			}
+			save := s.saveOf(dir, false)
+			id := s.sendAhead(save)
+			c.meanwhile(r, save.GetCreate().Save.Uploads[0].Receipts[0].Copy)
+			wantSaved := c.saves && (warm || name != "it is drained") // an empty store takes no more
+			if stood, failure := s.stands(id), s.replies[id].Failure; stood != c.stands || (failure == nil) != wantSaved {
+				t.Errorf("%s, after an earlier save: %v. The run ahead stood: %v, and the save's failure is %v", name, warm, stood, failure)
+			}
 		}
 	}
 }

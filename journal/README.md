@@ -384,3 +384,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [671. Breaking relays, containers and atimes](671-breaking-relays-containers-and-atimes.md). Four ways for a file in use to look cold, and two ways in.
 - [672. Breaking runs ahead, summonses and first hops](672-breaking-runs-ahead-summons-and-first-hops.md). No loss; a lock that nobody was given, and tests that reached nothing.
 - [640. Chained terms for live directories](640-chained-terms.md).
+- [620. Runs ahead that stand](620-runs-ahead-that-stand.md). Why the sequencer was twice as slow on 41 machines, and slower again with one site.
+- [621. Vacancies that last](621-vacancies-that-last.md).
+- [622. A job's first wave](622-a-jobs-first-wave.md). The slow first second was every writer's first file, inline.
+- [623. What a real tree waits for](623-what-a-real-tree-waits-for.md). One `mkdir` after another. It is not cured.

@@ -50,7 +50,7 @@ Changed tests that nobody else has checked: `killedMount` holds `ForkLock`; the 
 - A stream with packets of 1,500 bytes is written at 272 MB/s, after 312. A tuned read of 27 MB takes 65 ms, after 57.
 - A relay's first fetch costs 2.3 to 3.1 s a GB, after 1.8 to 2.1.
 - Beside one user's hundred large writes, her slowest small save took twice as long as on 0.4.0.
-- Records written by many mounts to one file had a p99 of 180 ms, after 25, on fewer cores.
+- Records written by many mounts to one file had a p99 of 180 ms, after 25, on fewer cores. That was [X4840](bugs/X4840-a-guess-takes-another-mounts-range.md).
 - After one stall of 378 ms, admission stayed narrow for the 16 s that were left of a run.
 - [At full size](505-where-the-time-goes-in-mid-round.md), reads beside a slow store have a p99 of 3.2 s, and a starved primary stayed for 30 s.
 

@@ -45,3 +45,5 @@ The goals of 10,000 and 4,000 are for 24 machines, and **were not measured**. `M
 The simulated kernel now shows most threads' paths, and crowds there claim files by renaming. `second-walk-finds-no-file` plants a flaw, which four seeds of four found.
 
 **What is left.** Bare names, as `rm -r` and Go's `RemoveAll` use, gain nothing. `mkdir` and `link` still commit under the lock. [Watches of names](274-shared-directories.md) stay, for bare names.
+
+**Later.** The second walk was [undone](650-three-promises-restored.md), for the sake of `inotify`'s order.

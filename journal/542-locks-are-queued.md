@@ -25,3 +25,5 @@
 | ... turns a second; requests for locks in each | 24; 21 | 28; 8 | |
 
 **What it costs.** A blocking reader waits behind a writer. A mount that freezes or is cut off while its request is kept can be given the lock, and then holds it for 30 s. That window was one trip, and is now up to 200 ms.
+
+**Later.** A kept request is [no longer granted](650-three-promises-restored.md), so that window is one trip again.

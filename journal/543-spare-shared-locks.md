@@ -25,3 +25,5 @@ So for each query the window is about what it was, but it now lies after the unl
 Queries that are over 50 ms apart wait for two commits, and not four. `flock` gains nothing, since each open is a new owner, and nor does a mount that writes behind.
 
 The simulation has programs on every mount take such locks, and `spare-outlives-its-lock` plants a flaw, which one seed of two found.
+
+**Later.** This was [undone](650-three-promises-restored.md), because of that cost.

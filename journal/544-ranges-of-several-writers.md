@@ -22,3 +22,5 @@ A rank can probably take the kernel's lock again before a woken one has run, and
 
 With [lists of ranges](530-lists-of-ranges.md) too, writing those blocks went from 12.3 s to 6.1, and reading from 8.1 s to 3.4. The eight ranks spin while they wait, and took most of the four cores.
 So the goals of 3 s and 2 s are missed here, and have yet to be tried with a core for each rank.
+
+**Later.** [651](651-tools-and-centres-the-table.md) measured both causes. The ranks' spinning was a wrong guess.

@@ -388,3 +388,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [621. Vacancies that last](621-vacancies-that-last.md).
 - [622. A job's first wave](622-a-jobs-first-wave.md). The slow first second was every writer's first file, inline.
 - [623. What a real tree waits for](623-what-a-real-tree-waits-for.md). One `mkdir` after another. It is not cured.
+- [650. Three gains that weakened a promise](650-three-promises-restored.md). No lock for a frozen waiter; spare locks and second walks are undone.
+- [651. Tools and centres: each goal, and what stands in the way](651-tools-and-centres-the-table.md).

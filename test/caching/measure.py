@@ -122,30 +122,42 @@ def as_user(*command: str | Path, **environment: str) -> tuple[float, str]:
 
 
 def immutable(mounts: Path, tree: str, *flags: str) -> None:
-    """An ordinary user reads another's tree, in each place by turns. The flags are for the mount that has more than the tree."""
+    """An ordinary user reads another's tree, in each place by turns. The mounts have a centre's credential, and then the flags."""
     (Path(tree) / "large").write_bytes(random.randbytes(64 << 20))
     (mounts / "northgate/home/ada").mkdir(parents=True)
     for name in ("env", "live"):
         twinfs("cp", "-a", tree, mounts / "northgate/home/ada" / name)
     twinfs("immutable", "on", "/home/ada/env")
+    twinfs("user", "add", "bob")
+    twinfs("centre", "add", "harwell")
+    twinfs("centre", "map", "harwell", "bob", str(USER))
+    twinfs("centre", "map", "harwell", "bob", str(USER), "--group")
+    twinfs("credential", "issue", "centre/harwell")
+    flags = ("--credential", "harwell", "--allow-other", *flags)
     jobs: dict[str, Callable[[Path], float]] = {
         "import, ms": lambda top: as_user(sys.executable, "-B", "-c", "import numpy", PYTHONPATH=str(top), OPENBLAS_NUM_THREADS="1")[0],
         "ls -lR, ms": lambda top: as_user("/bin/ls", "-lR", top)[0],
         "open, read and close, µs": lambda top: float(as_user(sys.executable, "-c", LOADER, top)[1]),
         "64 MiB by 4 KiB, ms": lambda top: float(as_user(sys.executable, "-c", REREADER, top)[1]),
     }
-    own, bound, shared = mounts / "own", mounts / "bound", mounts / "shared"
+    own, bound, shared, lent = (mounts / name for name in ("own", "bound", "shared", "lent"))
     bound.mkdir()
-    with extra_mount(own, "--allow-other", "--subdir", "/home/ada/env"), extra_mount(shared, "--allow-other", *flags):
+    with (
+        extra_mount(own, *flags, "--subdir", "/home/ada/env"),
+        extra_mount(shared, *flags),
+        extra_mount(lent, *flags, "--default-permissions=true", "--kernel-cache"),
+    ):
         subprocess.run(["mount", "--bind", shared / "home/ada/env", bound], check=True)
         places = {"local": Path(tree), "own mount": own, "bind": bound, "full path": shared / "home/ada/env", "live": shared / "home/ada/live"}
+        places |= {"full path, lent": lent / "home/ada/env", "live, lent": lent / "home/ada/live"}
         try:
             for job, run in jobs.items():
                 rounds = [{place: (run(top), run(top))[1] for place, top in places.items()} for _ in range(5)]
                 local = statistics.median(r["local"] for r in rounds)
+                print(f"{job}: median, worst, times local")
                 for place in places:
                     times = [r[place] for r in rounds]
-                    print(f"{job}, {place}: median {statistics.median(times):.1f}, worst {max(times):.1f}, {statistics.median(times) / local:.2f} times local")
+                    print(f"  {place}: {statistics.median(times):.1f} {max(times):.1f} {statistics.median(times) / local:.2f}")
         finally:
             subprocess.run(["umount", bound], check=True)
 

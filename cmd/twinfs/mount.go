@@ -67,7 +67,7 @@ It implies --default-permissions. This then differs from a local disk:
     directories as they were. Do not use it on a machine that is suspended.
   - After a directory in use is moved, paths through its parent can wait 0.3 s.
   - With a centre's credential, a revoked user who is inside can still stat
-    those directories that are open to all, while others use them.`,
+    directories that others are using, if their parents are open to all.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {

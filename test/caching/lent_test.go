@@ -96,6 +96,29 @@ func TestLentDirectoriesLetNobodyIn(t *testing.T) {
 	}
 }
 
+// The kernel goes by this machine's groups, and the servers by the grid's.
+func TestACentresLocalGroupOpensNoLentDirectory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	const ada, bob = 5001, 5002
+	g, _, there := startLending(t)
+	g.Run("user", "add", "ada", "--uid", "7001")
+	g.Run("user", "add", "bob", "--uid", "7002")
+	g.Run("centre", "add", "harwell")
+	g.Run("centre", "map", "harwell", "ada", fmt.Sprint(ada))
+	g.Run("centre", "map", "harwell", "bob", fmt.Sprint(bob))
+	g.Run("centre", "map", "harwell", "ada", fmt.Sprint(bob), "--group")
+	g.Run("credential", "issue", "centre/harwell")
+	must(t, errors.Join(os.MkdirAll(there+"/a/b/c", 0o755), os.Chown(there+"/a", 7001, 7001), os.Chmod(there+"/a", 0o750)))
+	closed := openPath(t, g.AddMount(gridtest.South, "--credential", "harwell", "--kernel-cache")+"/a")
+	for range 200 {
+		if hers, his := statAs(ada, closed, "b/c"), statAs(bob, closed, "b/c"); hers != nil || his != unix.EACCES {
+			t.Fatalf("Ada has %v, and then Bob %v", hers, his)
+		}
+	}
+}
+
 func TestDotDotFromAMovedDirectoryPassesNoLentOne(t *testing.T) {
 	g, here, there := startLending(t)
 	fill(t, there+"/old", "old", 1, 1, 10)

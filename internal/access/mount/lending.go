@@ -26,8 +26,7 @@ func (c *call) passGate(dir *node) error {
 	// Only a look-up would bring the kernel's ACL up to date, and the owner by which it judges a chmod.
 	return k.Gate(func(name string, lent *wire.Attr) bool {
 		a, stale, err := c.lookup(dir, name)
-		return err == nil && !stale && a.Ino == lent.Ino && a.FrozenAs == 0 && a.Uid == lent.Uid && a.Gid == lent.Gid &&
-			!a.HasXattrs && !lent.HasXattrs && (c.fs.cache.JudgesAlike() || a.Mode == lent.Mode)
+		return err == nil && !stale && a.Ino == lent.Ino && a.FrozenAs == 0 && a.Uid == lent.Uid && a.Gid == lent.Gid && !a.HasXattrs && !lent.HasXattrs
 	})
 }
 
@@ -49,9 +48,7 @@ func (c *call) lendName(dir *node, name string, n *node) kernelcache.Terms {
 		if !c.fs.cache.JudgesAlike() {
 			reads = append(reads, lookUpIn(c.callerFor(dir), dir.ref(), "."))
 		}
-		return c.prove(dir, n, lost, reads, func(found []*wire.Attr) bool {
-			return len(found) == 1 || c.fs.cache.ShowsAnyone(found[1], found[0])
-		})
+		return c.prove(dir, n, lost, reads, func(found []*wire.Attr) bool { return len(found) == 1 || kernelcache.OpenToAll(found[1]) })
 	})
 }
 

@@ -90,7 +90,7 @@ func (l *Loan) Terms(s Step) (terms Terms) {
 	if terms.Attrs = l.lend(s, now); terms.Attrs == 0 {
 		return terms
 	}
-	if s.Dir != nil && !s.Apart && l.mount.expiresNames && l.mount.ShowsAnyone(s.Dir, s.Found) && len(l.names) < maxLent {
+	if s.Dir != nil && !s.Apart && l.mount.expiresNames && l.mount.showsAnyone(s.Dir, s.Found) && len(l.names) < maxLent {
 		terms.Name, l.names = terms.Attrs, append(l.names, lentName{s.In, s.Name, now})
 	}
 	return terms
@@ -133,16 +133,18 @@ func (l *Loan) lend(s Step, now time.Time) time.Duration {
 // JudgesAlike reports whether the kernel's checks tell the mount's users apart as the servers' do.
 func (m *Mount) JudgesAlike() bool { return !m.severalUsers || m.kernelJudges && m.ids.NeedsGroups() }
 
-// ShowsAnyone is the second rule. The mount refuses some users a planted file, and a directory that they could not enter.
-func (m *Mount) ShowsAnyone(dir, found *wire.Attr) bool {
-	open := func(a *wire.Attr) bool { return a.Mode&0o111 == 0o111 && !a.HasXattrs } // an ACL is among those
+// OpenToAll reports whether anyone may search a directory. An ACL would be among its extended attributes.
+func OpenToAll(dir *wire.Attr) bool { return dir.Mode&0o111 == 0o111 && !dir.HasXattrs }
+
+// showsAnyone is the second rule. The mount refuses some users a planted file, and a directory that they could not enter.
+func (m *Mount) showsAnyone(dir, found *wire.Attr) bool {
 	switch {
 	case dir.Mode&unix.S_ISVTX != 0:
 		return false
 	case m.JudgesAlike():
 		return true
 	}
-	return open(dir) && (found.GetMode()&unix.S_IFMT != unix.S_IFDIR || open(found))
+	return OpenToAll(dir) && (found.GetMode()&unix.S_IFMT != unix.S_IFDIR || OpenToAll(found))
 }
 
 // enter notes the step's user, and returns when all users were last known to be allowed in.

@@ -65,7 +65,8 @@ It implies --default-permissions. This then differs from a local disk:
     An open directory can show its old ACL while the mount is frozen.
   - For 0.3 s after this machine wakes from suspension, paths can go through
     directories as they were. Do not use it on a machine that is suspended.
-  - After a directory in use is moved, paths through its parent can wait 0.3 s.
+  - After a directory in use is moved or given other rights, paths through its
+    parent can wait 0.3 s.
   - With a centre's credential, a revoked user who is inside can still stat
     directories that others are using, if their parents are open to all.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",

@@ -23,11 +23,15 @@ func (c *call) passGate(dir *node) error {
 	if c.mayClimb() && c.strays(dir, dir.parent(), 1) {
 		k.Strayed()
 	}
-	// Only a look-up would bring the kernel's ACL up to date, and the owner by which it judges a chmod.
+	// New rights need a look-up. The kernel keeps its ACL until then, and may ignore the one stat that would bring it the mode.
 	return k.Gate(func(name string, lent *wire.Attr) bool {
 		a, stale, err := c.lookup(dir, name)
-		return err == nil && !stale && a.Ino == lent.Ino && a.FrozenAs == 0 && a.Uid == lent.Uid && a.Gid == lent.Gid && !a.HasXattrs && !lent.HasXattrs
+		return err == nil && !stale && a.Ino == lent.Ino && a.FrozenAs == 0 && haveSameRights(a, lent) && !a.HasXattrs && !lent.HasXattrs
 	})
+}
+
+func haveSameRights(a, b *wire.Attr) bool {
+	return a.Mode == b.Mode && a.Uid == b.Uid && a.Gid == b.Gid
 }
 
 // mayClimb reports whether the call may follow "..".
@@ -65,8 +69,7 @@ func (c *call) lendAttrs(n *node, s stat) stat {
 			return kernelcache.Evidence{}
 		}
 		return c.prove(n, n, lost, reads, func(found []*wire.Attr) bool {
-			a := found[0]
-			return found[len(found)-1].Ino == n.Ino && a.Mode == s.Mode && a.Uid == s.Uid && a.Gid == s.Gid
+			return found[len(found)-1].Ino == n.Ino && haveSameRights(found[0], s.Attr)
 		})
 	})
 	if exact != nil {

@@ -160,6 +160,9 @@ func (k Inode) Shown(a *wire.Attr) {
 	m.chain.mu.Lock()
 	defer m.chain.mu.Unlock()
 	if in, rights := k.n.chained(), (caller.Rights{UID: a.Uid, GID: a.Gid, Mode: a.Mode}); in.rights != rights {
+		for _, t := range in.ways { // even if the rights are changed back
+			t.unseen = t.unseen || rights != caller.Rights{UID: t.Attr.Uid, GID: t.Attr.Gid, Mode: t.Attr.Mode}
+		}
 		in.rights, in.attrHeat.uses = rights, 0
 	}
 }

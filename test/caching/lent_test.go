@@ -23,11 +23,13 @@ func startLending(t *testing.T) (g *gridtest.Grid, here, there string) {
 func lend(t *testing.T, g *gridtest.Grid, dir string) {
 	t.Helper()
 	const calls = 500
-	eventuallyAtMost(t, g, kernelCalls, calls, func() {
+	use := func() {
 		for range calls {
 			must(t, unix.Stat(dir, new(unix.Stat_t)))
 		}
-	})
+	}
+	eventuallyAtMost(t, g, kernelCalls, calls, use)
+	use() // the terms may have run out while the metric was read
 }
 
 func TestLentDirectoriesShowEachChangeAtOnce(t *testing.T) {
@@ -58,7 +60,7 @@ func TestLentDirectoriesShowEachChangeAtOnce(t *testing.T) {
 		// The kernel takes a name's term along when it moves the name itself.
 		lend(t, g, dir)
 		must(t, errors.Join(os.Rename(by+top+"/a/d0", by+top+"/moved"), os.Rename(there+top+"/moved", there+top+"/again")))
-		for _, gone := range []string{dir, here + top + "/moved"} {
+		for _, gone := range []string{here + top + "/moved", dir} {
 			if err := unix.Stat(gone, &st); err != unix.ENOENT {
 				t.Errorf("after a move by %s, %s gives %v", by, gone, err)
 			}
@@ -127,7 +129,10 @@ func TestDotDotFromAMovedDirectoryPassesNoLentOne(t *testing.T) {
 	lend(t, g, here+"/old/job")
 	must(t, os.Rename(there+"/old/job", there+"/new/job"))
 	lend(t, g, here+"/old/d0")
-	if err := unix.Fstatat(job, "../d0/f000000", new(unix.Stat_t), 0); err != unix.ESTALE {
-		t.Errorf("a path by way of the old parent: %v", err)
+	for range 100 {
+		must(t, unix.Stat(here+"/old/d0", new(unix.Stat_t)))
+		if err := unix.Fstatat(job, "../d0/f000000", new(unix.Stat_t), 0); err != unix.ESTALE {
+			t.Fatalf("a path by way of the old parent: %v", err)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/kernelcache"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -82,8 +83,10 @@ func (c *call) lendAttrs(n *node, s stat) stat {
 // prove pins some reads, the first of which must find the node. A doubt about a stale path is handed on by each step, so none may be skipped then.
 func (c *call) prove(dir, n *node, lost func(), reads []*wire.Request, suffice func(found []*wire.Attr) bool) kernelcache.Evidence {
 	fs := c.fs
-	if fs.untold.some.Load() || fs.paths.following.inDoubt(c) || dir.stalePaths.inDoubt(c) || n.stalePaths.inDoubt(c) ||
-		n.Dead.Load() || len(fs.nodes.Sisters(&n.Node)) > 0 {
+	if fs.untold.some.Load() || fs.paths.following.inDoubt(c) || dir.stalePaths.inDoubt(c) || n.stalePaths.inDoubt(c) || n.Dead.Load() {
+		return kernelcache.Evidence{}
+	}
+	if slices.ContainsFunc(fs.nodes.Sisters(&n.Node), func(other *nodes.Node) bool { return other.Streams.Load() > 0 }) { // a chdir may need that one
 		return kernelcache.Evidence{}
 	}
 	pin := fs.router.Pin(n.Ino, lost, reads...)

@@ -14,6 +14,8 @@ import (
 const (
 	// queuedTrips is how many trips a stream waits for its receipts, after its last part, when there are queues. Without any it takes about three.
 	queuedTrips = 8
+	// burstOfStreams at one site will queue, though none has yet ended to show that.
+	burstOfStreams = 8
 	// leastCentreTrip is a round trip that no store at the client's own site needs.
 	leastCentreTrip = 2 * time.Millisecond
 	// A site's distance is its quickest ping in the last one or two tripSpells.
@@ -65,25 +67,39 @@ func (f *firstHops) noteWait(took time.Duration) {
 	f.wait += (took - f.wait) / 8
 }
 
-// begin counts a stream until end, and returns its site. With sound, the site that is not the usual one should be pinged.
-func (f *firstHops) begin(usual int) (site int, sound bool) {
+// judgeLocked reports whether this is a centre, whether its streams queue, and whether the other site is known to be as near as the
+// usual one. If it is further, the path there may lead through the usual site, and across the link.
+func (f *firstHops) judgeLocked(usual int) (centre, queued, asNear bool) {
+	trip, other := f.trips[usual].get(), f.trips[1-usual].get()
+	return trip >= leastCentreTrip, f.wait >= queuedTrips*trip || f.streams[usual] >= burstOfStreams, other != 0 && 3*other <= 4*trip
+}
+
+// begin counts a stream until end, and returns its site.
+func (f *firstHops) begin(usual int) (site int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	site = usual
-	trip, other := f.trips[usual].get(), f.trips[1-usual].get()
-	switch {
-	case trip < leastCentreTrip || f.wait < queuedTrips*trip:
-	case other == 0 || 3*other > 4*trip: // the path there may lead through the usual site, and across the link
-		if sound = time.Since(f.sounded) >= soundEvery; sound {
-			f.sounded = time.Now()
-		}
+	switch centre, queued, asNear := f.judgeLocked(usual); {
+	case !centre || !queued || !asNear:
 	case f.streams[0] == f.streams[1]: // as for each of many mounts with one writer
 		site = rand.IntN(2)
 	case f.streams[usual] > f.streams[1-usual]: // so the slower way gets fewer
 		site = 1 - usual
 	}
 	f.streams[site]++
-	return site, sound
+	return site
+}
+
+// shouldSound reports whether to ping the site that is not the usual one. An unknown distance is found before a burst needs it.
+func (f *firstHops) shouldSound(usual int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	centre, queued, asNear := f.judgeLocked(usual)
+	if !centre || asNear || !queued && f.trips[1-usual].get() != 0 || time.Since(f.sounded) < soundEvery {
+		return false
+	}
+	f.sounded = time.Now()
+	return true
 }
 
 func (f *firstHops) end(site int) {
@@ -107,15 +123,25 @@ func (u *uploader) shareFirstHop() (end func()) {
 		return func() {}
 	}
 	usual := u.usualSite()
-	site, sound := c.firstHops.begin(usual)
+	site := c.firstHops.begin(usual)
 	if site != usual {
 		u.turnedTo = wire.SiteSet(site)
 	}
-	if l := c.storeList.current.Load(); sound && l != nil {
-		if store, err := c.pick(l, placement{site: 1 - usual, window: c.ownWindow(), onlyGood: true}); err == nil {
-			// The first ping may have had to connect.
-			c.spawn(func() { c.uploadsAt(c.ctx, store); c.uploadsAt(c.ctx, store) })
-		}
+	c.soundOtherThan(usual)
+	return func() {
+		c.firstHops.end(site)
+		c.soundOtherThan(usual) // the usual site may have been timed only now
 	}
-	return func() { c.firstHops.end(site) }
+}
+
+// soundOtherThan pings a store at the other site, if its distance is wanted.
+func (c *Client) soundOtherThan(usual int) {
+	l := c.storeList.current.Load()
+	if l == nil || !c.firstHops.shouldSound(usual) {
+		return
+	}
+	if store, err := c.pick(l, placement{site: 1 - usual, window: c.ownWindow(), onlyGood: true}); err == nil {
+		// The first ping may have had to connect.
+		c.spawn(func() { c.uploadsAt(c.ctx, store); c.uploadsAt(c.ctx, store) })
+	}
 }

@@ -26,34 +26,46 @@ func TestStreamsBeginAtBothSitesOnlyIfTheyQueueAndBothAreAsNear(t *testing.T) {
 		usual, other, wait time.Duration
 		turned, soundings  int
 	}{
-		"a centre with queues":         {9, 10, 200, 50, 0},
+		"a centre with queues":         {9, 10, 200, burstOfStreams / 2, 0},
 		"a centre without":             {9, 10, 30, 0, 0},
 		"a distant centre without":     {60, 60, 200, 0, 0},
 		"a site":                       {1, 9, 200, 0, 0},
 		"the other is further":         {9, 18, 200, 0, 1},
-		"the other is nearer":          {18, 9, 200, 50, 0},
-		"the other has not been timed": {9, 0, 200, 0, 1},
+		"the other is nearer":          {18, 9, 200, burstOfStreams / 2, 0},
+		"the other has not been timed": {9, 0, 30, 0, 1},
 		"neither has":                  {0, 0, 200, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, turned, soundings := hopsOf(c.usual, c.other, c.wait), 0, 0
-			for range 100 {
-				site, sound := f.begin(0)
-				if turned += site; sound {
+			for range burstOfStreams {
+				if f.shouldSound(0) {
 					soundings++
 				}
+				turned += f.begin(0)
 			}
 			if turned != c.turned || soundings != c.soundings {
-				t.Errorf("%s: %d of 100 began at the other site, which was pinged %d times", name, turned, soundings)
+				t.Errorf("%s: %d began at the other site, which was pinged %d times", name, turned, soundings)
 			}
 		})
+	}
+}
+
+func TestABurstIsSharedBeforeAnyOfItHasEnded(t *testing.T) {
+	for other, want := range map[time.Duration][2]int{9: {50, 50}, 18: {100, 0}} {
+		f := hopsOf(9, other, 30)
+		for range 100 {
+			f.begin(0)
+		}
+		if f.streams != want {
+			t.Errorf("with the other site %d ms away, the sites have %v streams", other, f.streams)
+		}
 	}
 }
 
 func TestAWayThatEndsNoStreamGetsNoMore(t *testing.T) {
 	f, stuck := hopsOf(9, 9, 200), 0
 	for range 200 {
-		if site, _ := f.begin(0); site == 0 {
+		if site := f.begin(0); site == 0 {
 			f.end(site)
 		} else {
 			stuck++

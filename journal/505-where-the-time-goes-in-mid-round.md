@@ -105,6 +105,7 @@ In order of what each costs the main job.
 5. **p99 was never within three trips.** It was 65 ms with one writer on each machine, and 95 at 3,000 a second. The largest stage is the commit.
    The rows with one writer, and 6,000 a second, are worse than 0.4.0's. The primary had 18 to 29% stolen in them, so this run cannot tell a regression from theft.
 6. **Reads wait for a slow store.** The store sent 54 MB in all, and its neighbour was nearly idle after the first second. The cause was not traced. [Repeats of reads](510-repeating-late-work.md) had not been timed before.
+   *Later:* it was [another store](610-reads-leave-a-store-that-lags.md), whose processors were stolen.
 7. **A real tree is no faster:** 7.0 s, against 6.1, and 16 times its limit. A file spent 87 of its 140 ms outside the save, and every kind of machine was over half idle.
    One directory for all also stayed at 3,000 a second, where the primary had 39% stolen. With `O_EXCL` and a rename it rose from 420 to 1,991.
 8. **A mount's small save is no cheaper on four cores.** It is now the dearest part, at over five times the primary's. In its profile, system calls are 37%, checking the caller's path 11%, and the collector 11%.

@@ -390,3 +390,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [623. What a real tree waits for](623-what-a-real-tree-waits-for.md). One `mkdir` after another. It is not cured.
 - [650. Three gains that weakened a promise](650-three-promises-restored.md). No lock for a frozen waiter; spare locks and second walks are undone.
 - [651. Tools and centres: each goal, and what stands in the way](651-tools-and-centres-the-table.md).
+- [610. Reads leave a store that lags](610-reads-leave-a-store-that-lags.md). The slow store of entry 505 was another one.
+- [611. Large uploads are repeated too](611-repeating-large-uploads.md).
+- [612. Theft that wanders](612-theft-that-wanders.md). No rule gains much from it; the hand-over is for starvation that lasts.
+- [613. One stall, and other loose ends](613-one-stall-and-other-loose-ends.md).
+- [614. Slow machines: the table](614-slow-machines-the-table.md). Four goals are met, and three missed.

@@ -382,6 +382,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [573. Breaking the second walks, the lock queue and the lists of ranges](573-breaking-second-walks-and-lock-queues.md). No loss; four bugs in the walks outside the kernel's locks.
 - [670. Breaking lasting caches, the spool and copies](670-breaking-lasting-caches-and-copies.md). No loss; two bugs in copies by the stores, and a hole in the trail.
 - [671. Breaking relays, containers and atimes](671-breaking-relays-containers-and-atimes.md). Four ways for a file in use to look cold, and two ways in.
+- [673. Breaking lent directories, short ACLs and copies through a mount](673-breaking-lent-directories-acls-and-copies.md). No loss; a thawed file gave SIGBUS.
 - [672. Breaking runs ahead, summonses and first hops](672-breaking-runs-ahead-summons-and-first-hops.md). No loss; a lock that nobody was given, and tests that reached nothing.
 - [640. Chained terms for live directories](640-chained-terms.md).
 - [620. Runs ahead that stand](620-runs-ahead-that-stand.md). Why the sequencer was twice as slow on 41 machines, and slower again with one site.

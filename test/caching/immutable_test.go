@@ -134,7 +134,7 @@ func TestX4830AStoreToAMappingThatWasUntouchedWhenItsTreeFrozeFails(t *testing.T
 	check(t, top, "old", 1, 8192)
 
 	g.Run("immutable", "off", "/env")
-	gridtest.Eventually(t, "a store after the thaw", store)
+	must(t, store()) // at once, which is X4910
 	stored := string(mapped)
 	must(t, errors.Join(unix.Msync(mapped, unix.MS_SYNC), unix.Munmap(mapped)))
 	if gridtest.FileText(t, g.Mount(gridtest.South)+"/env/d0/f000000") != stored {

@@ -166,14 +166,18 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 	defer delete(m.waiting, &pages)
 	excess := p.heldReads.Add(1) > maxHeldReads
 	defer p.heldReads.Add(-1)
+	var own *mapLease // that this read has asked for
 	for !m.closed {
 		var next <-chan struct{}
 		switch l := m.current; {
 		case l == nil:
-			m.current = p.newLease()
-			next = p.ask(m.current, false)
-		case !l.retired && l.forbids() != nil:
+			own = p.newLease()
+			m.current, next = own, p.ask(own, false)
+		case l.lapsed && l.forbids() != nil:
 			return l.forbids()
+		case l.forbids() != nil: // the tree may have been thawed since
+			p.retireLocked(l)
+			next = l.over
 		case !l.retired && l.held.Covers(pages) && work.IsClosed(l.begun) && l.Holds(l.term):
 			l.give(pages)
 			return nil
@@ -215,7 +219,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		m.mu.Unlock()
 		err := awaitOrLookAgain(ctx, next, excess && !first)
 		m.mu.Lock()
-		if _, waits := m.waiting[&pages]; err != nil || !waits {
+		if _, waits := m.waiting[&pages]; err != nil || !waits && (l == own || l.forbids() == nil) {
 			return cmp.Or(err, l.forbids())
 		}
 	}

@@ -1,0 +1,1 @@
+# 673. Breaking lent directories, short ACLs and copies through a mount

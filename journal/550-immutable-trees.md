@@ -29,6 +29,8 @@ A thawed tree's answers are not flagged in the protocol, as those are neither ca
 
 ## Figures
 
+*[Entry 642](642-reading-cell-by-cell.md) has later ones.*
+
 `test/caching/measure.py immutable` has an ordinary user read another's copy of numpy 1.24, at a centre 9 ms away, three names below the mount. These are warm medians of five rounds, as multiples of a local tmpfs, with the aims in parentheses.
 The four cores were shared with other tests, and were over 95% busy. An earlier run under heavier load gave lower multiples, since the local times rose too.
 

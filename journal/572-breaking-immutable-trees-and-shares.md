@@ -31,7 +31,7 @@ Nothing changed the names, contents or rights of a frozen tree: the guard goes b
 
 ## Left
 
-- A writable mapping that has not been touched has no lease, and FUSE does not tell of it. So it does not stop `on`, and its later stores fail only at `msync` or `close`. Failing the page's first read would kill programs that only read.
+- A writable mapping that has not been touched has no lease, and FUSE does not tell of it. So it does not stop `on`, and its later stores fail only at `msync` or `close`. Failing the page's first read would kill programs that only read. *[X4830](bugs/X4830-a-store-to-a-frozen-file-is-lost-in-silence.md) has since chosen that.*
 - An earlier state cannot be dropped or closed once its top is deleted.
 - A hard link in two shares with one user loses its entry with the first. A mark knows only the marks above it.
 - Someone with `--write` can fill the top's extended attributes, and so block a further share until the owner removes those.

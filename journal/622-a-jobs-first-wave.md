@@ -21,7 +21,7 @@ An idle primary takes 64 KiB inline, and narrows that by what has arrived. But a
 | **The primary shares out 25 ms of `inline_rate` among its clients** | Chosen |
 
 The share is 4.8 MiB for one mount, 154 KiB for 24, and never under 128 KiB. A client sends a save inline while its changes in flight fit that, or a quarter of what it has had committed in the last 250 ms.
-So a steady job is as before, and only the primary's limit holds it. A client of 0.4.0 takes no notice, and a primary of 0.4.0 sets no share.
+So a steady job whose commits take under 60 ms is as before, and only the primary's limit holds it. In a slower one, more goes by the stores. A client of 0.4.0 takes no notice, and a primary of 0.4.0 sets no share.
 
 **The price.** On a grid of over 32 mounts, an idle one that saves over 128 KiB of small files at once sends the rest by the stores. Those take one to one and a half round trips longer, though the journal may have had room.
 
@@ -34,4 +34,4 @@ Eight mounts at a centre, with 48 writers each, saved files of 64 KiB for 2 s. T
 | before | 209; 264 | 1,258; 1,060 | 325; 364 |
 | after | 665; 335 | 2,126; 1,437 | 141; 175 |
 
-The later build also had [620](620-runs-ahead-that-stand.md) and [621](621-vacancies-that-last.md). **It has not run on separate machines.**
+The later build also had [620](620-runs-ahead-that-stand.md) and [621](621-vacancies-that-last.md). On 32 cores with the data in memory there was no slow second to cure, and [one tail may be worse](624-small-saves-the-rows.md). **It has not run on separate machines.**

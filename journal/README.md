@@ -398,3 +398,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [612. Theft that wanders](612-theft-that-wanders.md). No rule gains much from it; the hand-over is for starvation that lasts.
 - [613. One stall, and other loose ends](613-one-stall-and-other-loose-ends.md).
 - [614. Slow machines: the table](614-slow-machines-the-table.md). Four goals are met, and three missed.
+- [624. Small saves: each row, and what stands in the way](624-small-saves-the-rows.md).

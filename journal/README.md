@@ -380,6 +380,10 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [571. Breaking the reads and the small saves](571-breaking-reads-and-small-saves.md). A refusal empties the kernel's cache; a second reading of the new format; verdicts on eased tests.
 - [572. Breaking immutable trees and shares](572-breaking-immutable-trees-and-shares.md). Two ways in through the kernel, and what held.
 - [573. Breaking the second walks, the lock queue and the lists of ranges](573-breaking-second-walks-and-lock-queues.md). No loss; four bugs in the walks outside the kernel's locks.
+- [630. Sharing the first hop](630-sharing-the-first-hop.md). Once a centre's streams queue, half begin at each site.
+- [631. What holds the bytes back](631-what-holds-the-bytes-back.md). What each step is worth alone, three slowdowns, and the journal's one connection.
+- [632. A mount's memory](632-a-mounts-memory.md). The heap rounds blocks up.
+- [633. Copies through a mount](633-copies-through-a-mount.md).
 - [670. Breaking lasting caches, the spool and copies](670-breaking-lasting-caches-and-copies.md). No loss; two bugs in copies by the stores, and a hole in the trail.
 - [671. Breaking relays, containers and atimes](671-breaking-relays-containers-and-atimes.md). Four ways for a file in use to look cold, and two ways in.
 - [673. Breaking lent directories, short ACLs and copies through a mount](673-breaking-lent-directories-acls-and-copies.md). No loss; a thawed file gave SIGBUS.

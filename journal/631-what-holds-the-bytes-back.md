@@ -27,10 +27,10 @@ So the lanes' own frames spare 1.0 s/GB, BLAKE3 0.7, and spooling behind none; b
 | row | now | goal | what stands in the way |
 |---|--:|--:|---|
 | a tuned stream read, MB/s | 1,235 | 2,000 | One program's reads come one at a time. From the mount's own cache they made only 1,580 and 1,880, and four programs together fetched 2,300 † |
-| written | 801 | 1,200 | Several serial steps of about one length. Writes take 0.75 ms a MiB until the spool is needed, and the spool's own 0.9. Four programs made 890 and 1,140 † |
+| written | 801 | 1,200 | Several serial steps of about one length. Writes take 0.75 ms a MiB until the spool is needed, and by difference the spool takes 0.9. Four programs made 890 and 1,140 † |
 | 27 MB saved, ms: tuned; stock | 93; 101 and 105 † | 90 | Tuned, 16 go to an exclusive `open`, 21 to the writes, and 56 to the `close`. Of those, 28 are the three trips that any large `close` takes |
 | read | 65; 50 and 52 † | 50 | See below. In a quiet directory it is 11 to open, 21 for the first MiB, and 15 to 20 for the rest |
-| s/GB: saved; read | 8.3; 3.3 | 4.5; 2.0 | The bare model takes 5.5 and 2.2 here. In a profile, AES, TCP and the hashes were over half, and nothing else was over a tenth |
+| s/GB: saved; read | 8.3; 3.3 | 4.5; 2.0 | The bare model takes 5.5 and 2.2 here. In a profile of saves, AES, TCP and the hashes were over two fifths, and waking threads a seventh; the rest is many small items |
 
 † On another machine, whose host was busy. Its first run was slower still, and is left out.
 

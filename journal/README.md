@@ -403,3 +403,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [613. One stall, and other loose ends](613-one-stall-and-other-loose-ends.md).
 - [614. Slow machines: the table](614-slow-machines-the-table.md). Four goals are met, and three missed.
 - [624. Small saves: each row, and what stands in the way](624-small-saves-the-rows.md).
+- [660. Forcing races in the tests](660-forcing-races-in-the-tests.md). Late connections and short freezes show both known races, and no new one.

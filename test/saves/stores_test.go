@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,14 +27,15 @@ type uploader struct {
 	session *metaclient.Session
 }
 
-func newUploader(b *testing.B, g *gridtest.Grid) uploader {
-	dialer := g.Dialer(gridtest.South)
+// newUploader returns one that knows only of the stores whose names end so.
+func newUploader(b testing.TB, g *gridtest.Grid, site, ending string) uploader {
+	dialer := g.Dialer(site)
 	router := metaclient.New(metaclient.Options{Dialer: dialer})
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: dialer, CurrentAt: router.CurrentAt, Sites: router.Sites,
 		Stores: func(ctx context.Context) ([]*wire.StoreInfo, error) {
 			listed, err := router.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: new(wire.ListStores)}})
-			return listed.GetStores(), err
+			return slices.DeleteFunc(listed.GetStores(), func(s *wire.StoreInfo) bool { return !strings.HasSuffix(s.Name, ending) }), err
 		},
 	})
 	b.Cleanup(func() {
@@ -65,7 +67,7 @@ func BenchmarkTheStores(b *testing.B) {
 	j := &job{contents: gridtest.Noise(1 << 20), took: make([]time.Duration, b.N)}
 	all := make([]uploader, *clients)
 	for i := range all {
-		if all[i] = newUploader(b, g); all[i].upload(b.Context(), j.bytesOf(0)) != nil {
+		if all[i] = newUploader(b, g, gridtest.South, ""); all[i].upload(b.Context(), j.bytesOf(0)) != nil {
 			b.Fatal("the stores took no first upload")
 		}
 	}

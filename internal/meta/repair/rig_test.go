@@ -85,6 +85,7 @@ type disk struct {
 	fault      *wire.DiskFault
 	off, full  bool
 	capacity   uint64 // zero if it does not say
+	times      *wire.StoreTimes
 	copies     map[uint64]*held
 }
 
@@ -154,7 +155,7 @@ func (g *rig) beat(ctx context.Context, r *Repairer, id uint32) {
 	var free uint64
 	g.locked(func() { d, free = *g.disks[id], g.disks[id].free() })
 	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
-		Incarnation: d.life, Full: d.full, Disk: d.fault, Findings: d.findings, Capacity: d.capacity, Free: free,
+		Incarnation: d.life, Full: d.full, Disk: d.fault, Findings: d.findings, Capacity: d.capacity, Free: free, Times: d.times,
 	}}}
 	if d.life == 0 {
 		req.Op = &wire.Upkeep_Register{Register: &wire.RegisterStore{Boot: rand.Uint64(), LastSerial: d.last, Stamp: d.stamp}}

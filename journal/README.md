@@ -388,6 +388,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [671. Breaking relays, containers and atimes](671-breaking-relays-containers-and-atimes.md). Four ways for a file in use to look cold, and two ways in.
 - [673. Breaking lent directories, short ACLs and copies through a mount](673-breaking-lent-directories-acls-and-copies.md). No loss; a thawed file gave SIGBUS.
 - [672. Breaking runs ahead, summonses and first hops](672-breaking-runs-ahead-summons-and-first-hops.md). No loss; a lock that nobody was given, and tests that reached nothing.
+- [674. Breaking large repeats, first waves, hand-overs and slow waiters](674-breaking-large-repeats-first-waves-and-hand-overs.md). No loss; a promise that had lost its test.
 - [640. Chained terms for live directories](640-chained-terms.md). A path of eight names costs 3 requests for 25, behind an option.
 - [641. Replaying changes for cached readers](641-replay.md). As fast as a local disk, but two mappings part; left out.
 - [642. Reading, cell by cell](642-reading-cell-by-cell.md). Nine of twelve aims for immutable trees; what stands in the import's way; Linux 6.1.

@@ -66,7 +66,8 @@ It implies --default-permissions. This then differs from a local disk:
   - For 0.3 s after this machine wakes from suspension, paths can go through
     directories as they were. Do not use it on a machine that is suspended.
   - After a directory in use is moved or given other rights, paths through its
-    parent can wait 0.3 s.
+    parent can wait 0.3 s, or rarely 5 s. If another machine renames it, getcwd
+    fails inside it.
   - With a centre's credential, a revoked user who is inside can still stat
     directories that others are using, if their parents are open to all.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",

@@ -31,5 +31,5 @@ The pauses were 1.7 to 1.8 s, on 32 quiet cores. The rate was 6,000 a second, wh
   The median live save rose by only 2 ms, where the throttle allows 8 on the mean. So here its margin does not seem to be what limits the rate. These catch-ups last 4 s, of which it rests for 0.5 s to learn, and it then grows by 64 blobs each 0.1 s.
   That start is the likely limit, and a longer catch-up was not timed.
 
-**One error.** A sixth run of the bystander ended with `ENOENT` for one of her files, through another mount. That case takes 43 to 45 s, and the run had been given 45, after which its lab was unmounted. By its wall time it failed just then.
+**One error.** A sixth run of the bystander ended with `ENOENT` for one of her files, through another mount. That case takes 43 to 45 s, and the run had been given 45, after which its lab was unmounted. By its wall time it failed just then, and the file was among the last few hundred of about 48,000 to be read back.
 Three runs with more time all passed. The error was not reproduced, so that cause is likely and not shown.

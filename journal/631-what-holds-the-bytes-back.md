@@ -22,17 +22,21 @@ Runs of one row differ by about 70 MB/s and 0.5 s/GB. The first stream of the fi
 
 So the lanes' own frames spare 1.0 s/GB, BLAKE3 0.7, and spooling behind none; but only the last makes a stream quicker. None of the other rows was worth its cost elsewhere.
 
-## The rows that are missed
+## The rows
+
+Three more runs on such a machine: the median and the range. Streams are of 1 GiB, or half that at 1,500 bytes; 537's may have been shorter, so do not read a gain into these. The 27 MB files were read 3 s after the last was saved.
 
 | row | now | goal | what stands in the way |
 |---|--:|--:|---|
-| a tuned stream read, MB/s | 1,235 | 2,000 | One program's reads come one at a time. From the mount's own cache they made only 1,580 and 1,880, and four programs together fetched 2,300 † |
-| written | 801 | 1,200 | Several serial steps of about one length. Writes take 0.75 ms a MiB until the spool is needed, and by difference the spool takes 0.9. Four programs made 890 and 1,140 † |
-| 27 MB saved, ms: tuned; stock | 93; 101 and 105 † | 90 | Tuned, 16 go to an exclusive `open`, 21 to the writes, and 56 to the `close`. Of those, 28 are the three trips that any large `close` takes |
-| read | 65; 50 and 52 † | 50 | See below. In a quiet directory it is 11 to open, 21 for the first MiB, and 15 to 20 for the rest |
-| s/GB: saved; read | 8.3; 3.3 | 4.5; 2.0 | The bare model takes 5.5 and 2.2 here. In a profile of saves, AES, TCP and the hashes were over two fifths, and waking threads a seventh; the rest is many small items |
+| 9000, stock, MB/s: written; read | 741 (731–755); 1,253 (1,234–1,256) | 500; 1,100 | met |
+| 1500, stock: written | 392 (376–427) | 200 | met |
+| ... 9000, 27 MB read, ms | 50 (49–51) | 50 | Just met, in a quiet directory: 10 to open, 22 for the first MiB, and 16 for the rest |
+| ... saved | **99** (98–100) | 90 | 16 go to an exclusive `open`, 18 to the writes, and 63 to the `close`. Of those, 29 are the three trips that any large `close` takes |
+| tuned, read, MB/s | **1,244** (1,211–1,254) | 2,000 | One program's reads come one at a time. From the mount's own cache they make only 2,026, and four programs together fetch 2,750 (2,610–3,011) |
+| ... written | **816** (235–841) | 1,200 | One stream's serial steps: four programs make 1,466 (853–1,504). Huge pages under the spool and the stores spare 1.1 s/GB, and still give 823. Which step is the last limit is not known |
+| ... 27 MB, s/GB: saved; read | **8.2; 3.2** | 4.5; 2.0 | The bare model takes 5.5 and 2.2 here. In a profile of saves, AES, TCP and the hashes were over two fifths, and waking threads a seventh; the rest is many small items |
 
-† On another machine, whose host was busy. Its first run was slower still, and is left out.
+The two low ends for writes are the machine's first use of that much memory.
 
 **Writing past the page cache was not built.** At full size `pwrite` was nearly a fifth of a store's time, or about 1 s/GB. Here, 16 plain writers of 4 MiB files on ext4 took 0.36 s/GB through the cache, and 0.23 directly with the copy that that needs.
 Reading those files then took 0.30, for 0.07. So it would only move the cost to the reader. Why `pwrite` cost more there is not known; a new virtual machine's first touch of its memory is the suspect.
@@ -43,10 +47,10 @@ Reading those files then took 0.30, for 0.07. So it would only move the cost to 
 
 - **A read of 27 MB, 57 ms to 65.** It is not the bytes. For a second or so after another mount has written in the directory, an `open` takes three trips, or 30 ms; later it takes one. The benchmark reads at once, so its median depends on when that ends.
   The same build read in 47 and in 65 ms, with the same time after the `open`.
-- **Writes at 1,500 bytes, 312 MB/s to 272.** It did not show again. Nine streams made 344 (260–512), and with all three of that step's changes switched off 348 (251–422) †. With only gRPC back they made 401 (267–571), so a small loss there is not ruled out.
+- **Writes at 1,500 bytes, 312 MB/s to 272.** It did not show again. Nine streams made 344 (260–512), and with all three of that step's changes switched off 348 (251–422), on a machine whose host was busy. With only gRPC back they made 401 (267–571), so a small loss there is not ruled out.
 - **Small saves beside large writes.** Lanes are earned by any path of over 2 MiB a second, so a narrow one gets dozens of BBR flows, which overrun its queue. In [630's storm](630-sharing-the-first-hop.md#what-it-costs) by one site, 0.4.0 sent 8% of its segments again, with one time-out, and this build 26%, with 48.
   That mount's small saves took 57 ms and 81. In the shared storm, two lanes for eight gave 6 time-outs for 23, and 79 ms for 144; the storm itself was no slower.
-  **It is not cured.** Eight lanes are what keeps a locked CUBIC usable, so their number should follow the algorithm, or the rate that each adds.
+  **It is not cured.** At 1,500 bytes with loss, three lanes read 397 MB/s and eight 649, even with BBR. So their number should follow the rate that each adds.
 
 ## The journal's one connection
 

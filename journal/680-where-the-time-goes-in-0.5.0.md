@@ -24,8 +24,6 @@ The changes since [the last run](505-where-the-time-goes-in-mid-round.md) were t
 | nine reads in ten | 223,000 and 254,000 operations a second. The goal is 500,000. |
 | a million names; 20 GiB | No wrong answer. `ls -l` had not ended after a minute. |
 
-**After the cut, 27,433 files stayed at one site** ([X4932](bugs/X4932-a-catch-up-stops-short.md)).
-
 No save failed. All 6,020,807 files, 281 GB, were read back by another machine, which preferred the other site, and no byte was wrong. No node logged an error.
 
 ## How it ran
@@ -125,7 +123,7 @@ With 3,072 writers and both sites, a save cost the stores 293 to 377 µs, and th
 |---|---|
 | One store of twelve is held to 15 MiB/s | Saves' p99 was 180 ms, against 148. Reading the files took 3.2 s, against 2.0, while another store had 53% stolen. |
 | The primary is killed at 7.3 s | A pause of 1.6 s, and a backlog for 2 s more. |
-| Its site is cut off for 30 s | A pause of 1.9 s, and a backlog for 3 s more. Saves were two-site 4 s after the heal. A tenth of the older files never were. |
+| Its site is cut off for 30 s | A pause of 1.9 s, and a backlog for 3 s more. Saves were two-site 4 s after the heal. Four fifths of the older files were after 24 s, and the last tenth never: [see below](#a-wrong-guess). |
 | All servers of its site are killed | A pause of **3.1 s,** against 1.9. The survivor's partner had been left out, and took 1.1 s to catch up. |
 | ... at 33,000 saves a second | A pause of 2.7 s. The new primary's host was starved, and made only 4,000 to 12,000. Every file was read back while the site was down. |
 | The other site's are killed, at 41,000 | A pause of 3.0 s, and then 25,700 to 29,200. Likewise. |
@@ -134,6 +132,12 @@ With 3,072 writers and both sites, a save cost the stores 293 to 377 µs, and th
 | Nine reads in ten, from all 24 clients | 12,288 callers made 223,000 a second, and 4,608 made 254,000. A read's p50 was 11 ms, and a change's 423 and 73. Every answer was checked. The primary had 9 and 1% stolen. |
 | A million empty files in one directory | They were made in 19 s. `ls -f` took 32 s, and listed each once; `twinfs ls` took 18. `ls -l` was stopped at 60 s, and the mount held 0.5 GiB at most. `rm -r` removed about 540 in 15 s, and `twinfs rm -r` the rest in 77. The metadata servers' hosts were stealing hard. |
 | One file of 20 GiB, through `dd` | Saved in 124 s by a mount of 0.2 GiB, and read elsewhere in 111. Every byte was right. Pipes made and compared the bytes, and alone ran at 310 to 830 MB/s, so these are not the grid's best rates. |
+
+### A wrong guess
+
+After the cut, the count of single-site files stopped at 27,433, and stayed there for the 92 s until the next fault. That was first taken for a bug in repair.
+But these disks report 252 GiB, of which 23 are free, and [repair leaves the last 3% to saves](../docs/repair.md). That is 7.6 GiB, and the second job took every store of that site under it, just as the count stopped.
+The same cut was run on a new grid of eight stores with room, and all 268,500 files were copied within 23 s of the heal.
 
 ## What stands in the way
 

@@ -4,5 +4,3 @@
 
 The three failures last ran at 1,005 nodes [on 0.3.0](320-three-failures-on-the-release.md), and two of those records were of one mount. Do they pass on this build, with records from several mounts on several machines?
 So many nodes [do not fit on one machine](280-three-failures-at-a-thousand-nodes.md), so this needs the same 25.
-
-The same machines first cut a small grid under load again, to look for [the catch-up that stopped short](bugs/X4932-a-catch-up-stops-short.md) while the grid can still be asked.

@@ -405,5 +405,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [614. Slow machines: the table](614-slow-machines-the-table.md). Four goals are met, and three missed.
 - [624. Small saves: each row, and what stands in the way](624-small-saves-the-rows.md).
 - [660. Forcing races in the tests](660-forcing-races-in-the-tests.md). Late connections and short freezes show both known races, and no new one.
-- [680. Where the time goes before 0.5.0](680-where-the-time-goes-in-0.5.0.md). The 41 machines again: the first hop by itself, more writers, a million names, and a catch-up that stopped short.
+- [680. Where the time goes before 0.5.0](680-where-the-time-goes-in-0.5.0.md). The 41 machines again: the first hop by itself, more writers, and a million names.
 - [681. The three failures before 0.5.0](681-three-failures-before-0.5.0.md).

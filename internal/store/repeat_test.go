@@ -51,8 +51,12 @@ func TestAnUploadThatASlowStoreHasTakenIsFinishedByOthers(t *testing.T) {
 
 func TestALargeUploadThatIsHeldUpIsFinishedByOtherStores(t *testing.T) {
 	r, data := newRig(t, 0, 0, 0, 1, 1, 1), random(int(sizes.Middling)+2)
-	for range usualAfter {
-		r.save(data)
+	// An upload whose second copy needed another try is not timed.
+	for saves := 0; !r.client.JudgesLargeUploads(); saves++ {
+		if saves == 2*usualAfter {
+			t.Fatalf("the client does not know its usual time after %d uploads", saves)
+		}
+		r.expectAtBothSites(r.save(data), data)
 	}
 	r.eventually("a repeat has won", func() bool {
 		r.holdNext.Store(true)

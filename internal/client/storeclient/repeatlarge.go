@@ -64,6 +64,9 @@ func (e *experience) isLate(of *effort) bool {
 	return usual > 0 && spent > time.Duration(2*times*float64(usual))+streamSlack
 }
 
+// JudgesLargeUploads reports whether the client has timed enough large uploads to tell when one is late.
+func (c *Client) JudgesLargeUploads() bool { return c.experience.uploads.Limit(anyLarge, 0) > 0 }
+
 // noteLargeUpload learns from a try that has just made both copies.
 func (e *experience) noteLargeUpload(t *try) {
 	spent, times := t.effort.read()

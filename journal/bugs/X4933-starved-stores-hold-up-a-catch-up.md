@@ -1,0 +1,8 @@
+# X4933. Starved stores hold up a catch-up
+
+- **Found by:** a site's return under 1,980 saves a second, [at 1,005 nodes](../681-three-failures-before-0.5.0.md). A quarter of each site's stores were on a machine that had 60 to 68% stolen.
+- **Showed:** of 346,000 single-site files, about 120 a second were copied for a minute, and live saves' p99 was 3.5 to 4.6 s. Once the load had ended, the rest took 70 s, in fits. No save failed, and nothing was lost.
+  On calmer hosts, 163,500 were copied in 28 s under the same load.
+- **Cause:** not traced. 120 files a second is about one batch at a time, which is the least that repair's throttle allows. A batch draws on many stores, so nearly every one may have waited for a starved store, and been taken for a sign of choking.
+- **Open.**
+- **Test:** none.

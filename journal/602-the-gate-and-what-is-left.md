@@ -9,11 +9,17 @@ CI refused 8c14c4fe for one job of 4,835 ([X4870](bugs/X4870-a-late-server-is-ta
 | search for more | jobs or runs | found |
 |---|--:|---|
 | `.ci/hunt` on 8c14c4fe, whose eight cores two other searches shared | | no loss or wrong answer; [five findings](../.ci/findings) |
-| long tests at random, one for each core, twice | 316; 2,218 | [X4801](bugs/X4801-a-mended-store-stays-marked.md). Three tests of crowds or speed also failed, at loads of 250 on eight cores, and were not traced |
+| long tests at random, one for each core, twice | 316; 2,218 | [X4801](bugs/X4801-a-mended-store-stays-marked.md). Three others failed, as listed below |
 | [late connections and short freezes](660-forcing-races-in-the-tests.md) | 792 | nothing new, though it brings back both earlier failures |
 | the whole gate, on 22fac3f8 | 4,928 | [X4872](bugs/X4872-a-test-counts-on-eight-timed-uploads.md), in a test that was new that day |
 
-Overload was a poor search: it ran few jobs, and most of its failures were its own. Forcing one kind of delay was better. X4872 had been foreseen by reading, and then passed 48 starved runs, but none of those had the race detector.
+These three failed once each, on c2a3ceb3, at loads of about 250 on eight cores. None was traced, and each passed in the whole run:
+
+- `TestO14OneFailoverUnderACrowdCausesNoOther` found no primary to kill.
+- `TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow` had 932 of 1,000 first reads fail, with no metadata server in reach.
+- `TestAMountForgetsIdleFilesAndKeepsThoseInUse` had its 5,000 saves stopped by the minute that a command is allowed.
+
+Overload was a poor search: it ran few jobs, and most of its failures seem to have been its own. Forcing one kind of delay was better. X4872 had been foreseen by reading, and then passed 48 starved runs, but none of those had the race detector.
 **So run a new test many times in each mode that the gate has.** `.ci/check` runs it ten times plainly, and only once under the detector. It was run for no step, for want of cores.
 
 The whole run took 55 minutes, of which about five waited for the test that hung.

@@ -32,6 +32,9 @@ func TestTheDisksOfEveryReleaseOpenWhole(t *testing.T) {
 			g.Program = released
 			g.Up()
 			filled := fillWithEverything(t, g)
+			if protocol, _ := strconv.Atoi(r.Protocol); protocol >= 8 {
+				filled.addFormsOfProtocol8()
+			}
 			g.Stop()
 			g.Up()
 			filled.write("last", 100<<10)
@@ -109,6 +112,8 @@ type filling struct {
 	g     *gridtest.Grid
 	files map[string][]byte
 	attrs map[string]string // as the build that made the tree showed them
+
+	hasProtocol8 bool
 }
 
 const (
@@ -226,6 +231,9 @@ func (f *filling) check() {
 	}
 	wantPhrases(t, f.g.Run("quota"), "ada", "2.0 TiB", "/all/dir", "3.0 GiB")
 	wantPhrases(t, f.g.Run("trash", "list", "/all/trash"), "/all/trash/tree")
+	if f.hasProtocol8 {
+		f.checkFormsOfProtocol8()
+	}
 	f.g.Run("fsck", "--verify")
 }
 

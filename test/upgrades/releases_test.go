@@ -16,7 +16,9 @@ func TestTheTableOfReleasesHasThoseOfTheChangelog(t *testing.T) {
 	changelog := gridtest.FileText(t, "../../CHANGELOG.md")
 	_, newest, _ := strings.Cut(changelog, "\n## ")
 	for _, r := range gridtest.Releases(t) {
-		listed = append(listed, r.Version)
+		if !strings.Contains(r.Version, "-") {
+			listed = append(listed, r.Version)
+		}
 		// Otherwise the upgrades would start from this very build.
 		if r.Commit == "HEAD" && (!strings.HasPrefix(newest, r.Version+" ") || r.Protocol != strconv.Itoa(wire.NewestProtocol)) {
 			t.Errorf("the source has moved on from %s; put that release's commit in deploy/releases", r.Version)

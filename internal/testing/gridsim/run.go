@@ -255,6 +255,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	r.side.Go(func() { r.move(ctx) })
 	r.side.Go(func() { r.claimTogether(ctx) })
 	r.side.Go(func() { r.queryTogether(ctx) })
+	r.side.Go(func() { r.takeTurns(ctx) })
 	r.side.Go(func() { r.freeze(ctx) })
 	r.side.Go(func() { r.keepImmutable(ctx) })
 	r.side.Go(func() { r.wanderOn(ctx, r.behind) })

@@ -31,4 +31,4 @@ By statement coverage of seeds 1 to 9, and 21 more with chosen faults, none of w
 
 - A large repeat is rare. Seeds 1 to 9 reached it, but it began in only one of nine seeds that had `stores-slow` twelve times over.
 - `meta-starves` reaches the hand-over, but not the lesser contrast or the embargo. The stories in `internal/testing/sim` force those.
-- In seeds 1 to 9 no request for a lock was judged against an earlier waiter, and none came back to a lapsed place. `guardWithLock` never waits. The order of the queue thus rests on `lockqueue`'s tests and on whole-grid ones. A workload with several waiters is wanted.
+- In seeds 1 to 9 no request for a lock was judged against an earlier waiter, and none came back to a lapsed place. `guardWithLock` never waits. The order of the queue thus rests on `lockqueue`'s tests and on whole-grid ones. A workload with several waiters [was added later](700-loose-ends-before-the-release.md).

@@ -210,17 +210,3 @@ func (k *sessionKeeper) refill(ctx context.Context) {
 		s.mu.Unlock()
 	}
 }
-
-// closeSession frees the session's locks now. If that fails, expiry does it.
-func (k *sessionKeeper) closeSession() {
-	s := k.sessions.live()
-	if s == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
-	defer cancel()
-	if _, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}}); err != nil {
-		k.log.Debug("the session is left to expire", "session", s.id, "error", err)
-	}
-	s.ended.Store(true)
-}

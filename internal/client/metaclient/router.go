@@ -61,7 +61,8 @@ import (
 )
 
 const (
-	closeLimit = time.Second // for each step of closing
+	closeLimit    = time.Second     // for each step of closing
+	farewellLimit = 3 * time.Second // for the end of the session, while the primary answers
 
 	reservedPause = 50 * time.Millisecond // between tries at a name that is reserved
 	reservedLimit = 30 * time.Second
@@ -187,7 +188,7 @@ func (r *Router) Close() error {
 		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
 	}
 	r.dispatcher.surrenderLease()
-	r.keeper.closeSession()
+	r.dispatcher.closeSession()
 	reporting.Wait()
 	r.dispatcher.close()
 	r.workers.Stop()

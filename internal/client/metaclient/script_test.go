@@ -25,6 +25,7 @@ type grid struct {
 	servers   [4]*scriptedServer
 	downError error
 	sessions  uint64
+	closed    []uint64
 	expired   uint64 // sessions up to this one have ended
 	lowWater  uint64
 	outcomes  map[uint64]bool
@@ -249,6 +250,8 @@ func (g *grid) apply(req *wire.Request, reply *wire.Reply) error {
 		reply.Session = g.sessions
 	case req.Session <= g.expired:
 		return wire.SessionExpired
+	case req.GetCloseSession() != nil:
+		g.closed = append(g.closed, req.Session)
 	case req.GetTakeInodes() != nil:
 		g.sessions++
 		reply.InodeRange = g.sessions

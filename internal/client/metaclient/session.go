@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -117,6 +118,7 @@ type sessions struct {
 	runningLow wait.Notifier // the present one needs more inode numbers
 	current    atomic.Pointer[Session]
 	opening    *Call             // the OpenSession in flight
+	closing    bool              // no other is to be opened
 	secrets    map[uint64]uint64 // of those that may still be alive
 }
 
@@ -183,8 +185,56 @@ func (d *dispatcher) openSession() *Call {
 	c := d.sessions.opening
 	if c == nil && d.sessions.live() == nil {
 		c = d.newCall(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		if d.sessions.closing {
+			c.complete(nil, errClosed)
+			return c
+		}
 		d.sessions.opening = c
 		d.enqueue(c)
 	}
 	return c
+}
+
+// closeSession ends the session, even one that is still being opened, and lets no other begin.
+// One that is left to expire keeps its locks meanwhile, and holds up the end of an upgrade.
+func (d *dispatcher) closeSession() {
+	began := time.Now()
+	d.mu.Lock()
+	d.sessions.closing = true
+	opening := d.sessions.opening
+	d.mu.Unlock()
+	if opening != nil {
+		d.awaitWhileHeard(opening, began)
+	}
+	s := d.sessions.live()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+	defer cancel()
+	c := d.start(ctx, &wire.Request{Session: s.id, Op: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}})
+	if !d.awaitWhileHeard(c, began) || c.err != nil {
+		d.log.Debug("the session is left to expire", "session", s.id)
+	}
+	s.ended.Store(true)
+}
+
+// awaitWhileHeard reports whether a call of closing has ended in time. A primary that is only slow gets longer than a silent one.
+func (d *dispatcher) awaitWhileHeard(c *Call, began time.Time) bool {
+	for {
+		select {
+		case <-c.done:
+			return true
+		case <-time.After(tick):
+		}
+		limit := closeLimit
+		d.withServers(func(s *serverSet) {
+			if s.writablePrimary() != nil {
+				limit = farewellLimit
+			}
+		})
+		if time.Since(began) >= limit {
+			return false
+		}
+	}
 }

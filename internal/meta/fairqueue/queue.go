@@ -10,6 +10,7 @@
 // Invariants:
 //   - A lane's jobs keep their order, but for those that TakeResting picks.
 //   - A flood delays another account's job by one of its own.
+//   - Each job is called near once, before Take returns it.
 //   - Put never waits. Whoever calls it bounds the jobs.
 //   - Nothing here reads a clock.
 //
@@ -46,6 +47,9 @@ const (
 	// maxWeight is for how many people an account counts at most. A centre's users each get
 	// a full share up to there, and a centre that makes up users gains no more.
 	maxWeight = 16
+
+	// leastNear is how many of a lane's jobs are near, however many lanes there are.
+	leastNear = 2
 )
 
 // Server is the lane of the server's own jobs. Nobody rests for its sake.
@@ -53,20 +57,23 @@ var Server limits.Person
 
 // A Queue holds jobs of type J. Anyone may Put, but only one goroutine may Take and Charge.
 type Queue[J any] struct {
-	ready  atomic.Int64 // jobs in lanes that are not resting
-	filled wait.Notifier
+	ready   atomic.Int64 // jobs in lanes that are not resting
+	filled  wait.Notifier
+	horizon int
 
 	mu       wait.Latch
 	root     flow[J] // its children are the accounts, and theirs the lanes
 	accounts map[string]*flow[J]
 	lanes    map[limits.Person]*lane[J]
 	resting  []*lane[J]
+	entered  int // lanes that have a job to run
 	pruneAt  int
 	closed   bool
 
 	now     time.Duration // of the last Take
 	serving *lane[J]      // whose job that returned
 	coming  [3]*J         // the jobs behind that one
+	neared  []*J          // by that Take
 	// The last two people to have had a job.
 	latest, previous visit
 }
@@ -90,14 +97,15 @@ type lane[J any] struct {
 	flow[J]
 	who        limits.Person
 	jobs       []*J
+	near       int // so many of the first have been called near, by Put or Neared
 	isResting  bool
 	mustRest   bool          // TakeResting passes it by
 	restedFrom time.Duration // when it will have taken all the rest that it has earned
 }
 
-// New returns an empty queue.
-func New[J any]() *Queue[J] {
-	return &Queue[J]{filled: wait.NewNotifier(), accounts: map[string]*flow[J]{}, lanes: map[limits.Person]*lane[J]{}}
+// New returns an empty queue. About horizon jobs are near their turns, however many wait. The lanes share that number.
+func New[J any](horizon int) *Queue[J] {
+	return &Queue[J]{horizon: horizon, filled: wait.NewNotifier(), accounts: map[string]*flow[J]{}, lanes: map[limits.Person]*lane[J]{}}
 }
 
 // Len returns how many jobs could be taken just now.
@@ -106,21 +114,41 @@ func (q *Queue[J]) Len() int { return int(q.ready.Load()) }
 // Filled is rung by each Put.
 func (q *Queue[J]) Filled() <-chan struct{} { return q.filled }
 
-// Put reports false if the queue is closed.
-func (q *Queue[J]) Put(who limits.Person, j *J) bool {
+// Put reports whether the job's turn is near. If not, Neared will tell of it. ok is false if the queue is closed.
+func (q *Queue[J]) Put(who limits.Person, j *J) (near, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed {
-		return false
+		return false, false
 	}
 	l := q.laneOf(who)
 	l.jobs = append(l.jobs, j)
 	if !l.isResting {
-		l.enter()
+		q.enterLane(l)
 		q.ready.Add(1)
 		q.filled.Notify()
 	}
-	return true
+	if near = l.near == len(l.jobs)-1 && l.near < q.nearDepth(); near {
+		l.near++
+	}
+	return near, true
+}
+
+// nearDepth is each lane's share of the horizon.
+func (q *Queue[J]) nearDepth() int { return max(q.horizon/max(q.entered, 1), leastNear) }
+
+func (q *Queue[J]) enterLane(l *lane[J]) {
+	if l.index == 0 {
+		q.entered++
+		l.enter()
+	}
+}
+
+func (q *Queue[J]) leaveLane(l *lane[J]) {
+	if l.index != 0 {
+		q.entered--
+		l.leave()
+	}
 }
 
 func (q *Queue[J]) laneOf(who limits.Person) *lane[J] {
@@ -156,6 +184,8 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.now = now
+	clear(q.neared)
+	q.neared = q.neared[:0]
 	q.endRests()
 	if len(q.root.children) == 0 {
 		q.coming = [len(q.coming)]*J{}
@@ -167,7 +197,12 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	j := l.jobs[0]
 	l.jobs[0], l.jobs = nil, l.jobs[1:]
 	if len(l.jobs) == 0 {
-		l.leave()
+		q.leaveLane(l)
+	}
+	l.near = max(l.near-1, 0)
+	if depth := q.nearDepth(); l.near <= depth-depth/16 && l.near < len(l.jobs) { // several at once cost their user less
+		depth = min(depth, len(l.jobs))
+		q.neared, l.near = append(q.neared, l.jobs[l.near:depth]...), depth
 	}
 	q.ready.Add(-1)
 	q.serve(l)
@@ -178,6 +213,9 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 
 // Coming returns the jobs that were next in the lane of the one that Take last returned, or nils. It is for the goroutine that takes.
 func (q *Queue[J]) Coming() [3]*J { return q.coming }
+
+// Neared returns the jobs whose turns came near at the last Take. It is for the goroutine that takes, until it takes again.
+func (q *Queue[J]) Neared() []*J { return q.neared }
 
 func (q *Queue[J]) serve(l *lane[J]) {
 	q.serving = l
@@ -211,7 +249,9 @@ func (q *Queue[J]) TakeResting(now time.Duration, pick func(*J) bool) *J {
 		}
 		if i := slices.IndexFunc(l.jobs, pick); i >= 0 {
 			j := l.jobs[i]
-			l.jobs = slices.Delete(l.jobs, i, i+1)
+			if l.jobs = slices.Delete(l.jobs, i, i+1); i < l.near {
+				l.near--
+			}
 			q.serve(l)
 			q.resting = append(slices.Delete(q.resting, turn, turn+1), l)
 			return j
@@ -251,7 +291,7 @@ func (q *Queue[J]) Charge(c Cost) {
 	case l.isResting:
 		l.mustRest = c.rest() > cheapRest
 	case l.restedFrom > ended:
-		l.leave()
+		q.leaveLane(l)
 		l.isResting, q.resting = true, append(q.resting, l)
 		q.ready.Add(-int64(len(l.jobs)))
 	}
@@ -264,7 +304,7 @@ func (q *Queue[J]) endRests() {
 		}
 		l.isResting, l.mustRest = false, false
 		if len(l.jobs) > 0 {
-			l.enter()
+			q.enterLane(l)
 			q.ready.Add(int64(len(l.jobs)))
 		}
 		return true

@@ -18,27 +18,42 @@ type job struct {
 	took, own time.Duration
 	put       time.Duration
 	bytes     int
+	// How often it was called near, and after how many turns; and the number of its own turn.
+	calls, nearAt, turn int
 }
 
 // A sequencer runs a queue by a clock of its own.
 type sequencer struct {
 	*Queue[job]
-	now time.Duration
+	now   time.Duration
+	turns int
 }
 
-func newSequencer() *sequencer { return &sequencer{Queue: New[job](), now: time.Hour} }
+func (s *sequencer) callNear(jobs ...*job) {
+	for _, j := range jobs {
+		j.calls, j.nearAt = j.calls+1, s.turns
+	}
+}
+
+const horizon = 64
+
+func newSequencer() *sequencer { return &sequencer{Queue: New[job](horizon), now: time.Hour} }
 
 func (s *sequencer) put(n int, who limits.Person, cost time.Duration) (jobs []*job) {
 	for range n {
 		jobs = append(jobs, &job{who: who, took: cost, own: cost, put: s.now})
-		s.Put(who, jobs[len(jobs)-1])
+		if near, _ := s.Put(who, jobs[len(jobs)-1]); near {
+			s.callNear(jobs[len(jobs)-1])
+		}
 	}
 	return jobs
 }
 
 func (s *sequencer) step() *job {
 	j := s.Take(s.now)
-	if j != nil {
+	if s.callNear(s.Neared()...); j != nil {
+		s.turns++
+		j.turn = s.turns
 		s.Charge(Cost{j.took, j.own, j.bytes})
 		s.now += j.took
 	}
@@ -133,7 +148,8 @@ func TestClosingEndsRests(t *testing.T) {
 	if s.step(); s.step() != nil || s.Len() != 0 {
 		t.Fatal("Mallory did not rest")
 	}
-	if s.Close(); s.Take(s.now) == nil || s.Put(ada, new(job)) {
+	s.Close()
+	if _, ok := s.Put(ada, new(job)); ok || s.Take(s.now) == nil {
 		t.Error("a closed queue must give up its jobs, and take no more")
 	}
 }
@@ -163,6 +179,28 @@ func TestAJobThatIsRunAgainIsChargedToItsOwnPerson(t *testing.T) {
 	for i := range 8 {
 		if j := s.step(); j.who != ada {
 			t.Fatalf("job %d was of %v, who has had a millisecond more", i, j.who)
+		}
+	}
+}
+
+func TestEachJobIsCalledNearOnceAndShortlyBeforeItsTurn(t *testing.T) {
+	for _, people := range []int{1, 2, 16} {
+		s := newSequencer()
+		for range 10 * horizon {
+			for uid := range people {
+				s.put(1, centre.For(uint32(uid+1)), time.Microsecond)
+			}
+		}
+		for range 3 * horizon {
+			s.step()
+		}
+		if late := s.put(1, ada, time.Microsecond)[0]; late.calls != 1 {
+			t.Errorf("beside %d long queues, a newcomer's job is not near", people)
+		}
+		for _, j := range s.drain() {
+			if lead := j.turn - j.nearAt; j.calls != 1 || lead > 2*horizon || j.who != ada && lead < horizon/2 {
+				t.Fatalf("among %d people, a job was called near %d times, %d turns before its own", people, j.calls, lead)
+			}
 		}
 	}
 }

@@ -2,7 +2,6 @@ package primary
 
 import (
 	"bytes"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,9 @@ import (
 // A job is run in its turn if its run ahead has failed, is out of date, or has not ended.
 // A creation's run ahead reuses what earlier ones found out about its directory (namespace/mould.go).
 //
+// Only jobs near their turns are run ahead. A result goes out of date as it waits, so otherwise
+// a long queue would make every job dearer, and stay long. See journal/720-running-ahead-near-the-head.md.
+//
 // A change keeps the time of its run ahead. That is later than the time of every change which it could
 // see, so dates are out of order only among changes that were in flight together, and read nothing of each other.
 //
@@ -34,6 +36,8 @@ var CheckRunsAhead atomic.Bool
 const (
 	// busyQueue is how many jobs must be waiting for a run ahead to be worth waking a goroutine.
 	busyQueue = 2
+	// aheadHorizon is how many jobs are near their turns. Even if each were run twice, they would pass within namespace.MaxEarly.
+	aheadHorizon = 1024
 	// aheadChunk is how many changes share a snapshot.
 	aheadChunk = 8
 	// maxAhead bounds the changes that wait to be run ahead.
@@ -47,6 +51,13 @@ const (
 	// writtenBits sizes the table of recent writes, at 4 MiB.
 	writtenBits = 18
 )
+
+func horizon() int {
+	if CheckRunsAhead.Load() {
+		return 1 // so that a simulation's short queues reach beyond it
+	}
+	return aheadHorizon
+}
 
 // A race is between a job's run ahead and its turn. The sequencer never sleeps for a run ahead: a processor
 // that is taken from that goroutine, by Go, the kernel or a host, would be taken from every change in the grid.
@@ -143,16 +154,18 @@ func (a *runAhead) check(settled *kv.Draft, tx kv.Txn, inTurn namespace.Env, do 
 type aheadQueue struct {
 	filled wait.Notifier
 
-	mu      sync.Mutex
+	mu      wait.Latch
 	changes []*change
 	takers  int // that are awake
 }
 
-func (q *aheadQueue) put(c *change) {
+func (q *aheadQueue) put(jobs ...*job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.changes) < maxAhead {
-		q.changes = append(q.changes, c)
+	for _, j := range jobs {
+		if j.toRunAhead != nil && len(q.changes) < maxAhead {
+			q.changes = append(q.changes, j.toRunAhead)
+		}
 	}
 	if len(q.changes) > q.takers*aheadChunk {
 		q.filled.Notify()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/twinfs/twinfs/internal/meta/admission"
@@ -183,9 +184,11 @@ func TestSingleSiteSavesAreRunAhead(t *testing.T) {
 	}
 }
 
-func stoodSoFar() float64 {
+func stoodSoFar() float64 { return countOf(runsStood) }
+
+func countOf(c prometheus.Counter) float64 {
 	var m dto.Metric
-	_ = runsStood.Write(&m) // a counter's cannot fail
+	_ = c.Write(&m) // a counter's cannot fail
 	return m.Counter.GetValue()
 }
 
@@ -217,5 +220,35 @@ func TestTheSequencerDoesNotWaitForARunAhead(t *testing.T) {
 		if r.must(view.Close()); !s.replies[id].GetCreated() {
 			t.Errorf("the save gave %v", s.replies[id])
 		}
+	}
+}
+
+func TestX4930RunsAheadStandHoweverLongTheQueue(t *testing.T) {
+	r := newRig(t)
+	s := r.connect()
+	dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+	s.do(s.saveOf(dir, false)) // a first save writes what the next reads
+	const saves, perRecord = 5 * aheadHorizon, 25 * time.Millisecond
+	for range saves {
+		s.send(s.saveOf(dir, false))
+	}
+	began, repeated := r.clock, countOf(runsRepeated)
+	for r.sequencer.jobs.Len() > 0 {
+		r.ahead.drain(r.runAhead)
+		r.sequencer.runBatch(r.sequencer.next(r.clock))
+		b := <-r.sequencer.numbered
+		for _, j := range b.jobs {
+			if j.toRunAhead != nil && !j.toRunAhead.ahead.env.Early {
+				t.Fatal("a save was not run ahead")
+			}
+		}
+		r.confirm([]*batch{b})
+		r.clock += perRecord
+	}
+	if repeated = countOf(runsRepeated) - repeated; repeated > saves/100 || r.clock-began < 2*namespace.MaxEarly { // the table of writes errs now and then
+		t.Errorf("%v of %d runs ahead were repeated, in %v", repeated, saves, r.clock-began)
+	}
+	for _, reply := range s.replies {
+		r.must(reply.Failure.Err())
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestABugInABackgroundTransactionFailsItAndWritesNothing(t *testing.T) {
-	seq := &sequencer{ctx: t.Context(), jobs: fairqueue.New[job]()}
+	seq := &sequencer{ctx: t.Context(), jobs: fairqueue.New[job](aheadHorizon)}
 	own := transactions{sequencer: seq, rules: &rules.Runner{Log: slog.New(slog.DiscardHandler)}}
 	record := kv.NewDraft(&kv.Memory{})
 	go func() { // as the sequencer would

@@ -25,7 +25,8 @@ type rush struct {
 
 func newRush(t *testing.T) *rush {
 	r := &rush{clock: time.Minute, ran: map[limits.Person]int{}}
-	r.now, r.jobs, r.admission = func() time.Duration { return r.clock }, fairqueue.New[job](), new(admission.Controller)
+	r.now, r.jobs, r.admission = func() time.Duration { return r.clock }, fairqueue.New[job](aheadHorizon), new(admission.Controller)
+	r.ahead = new(aheadQueue)
 	r.leases = leases.New[*job](0, leases.Config{Epoch: 1, Resumable: func() {}})
 	r.holder = r.leases.Join(mallory.Account, true, func() {})
 	hold := wire.HoldSubject(10)

@@ -19,8 +19,11 @@ type Link struct {
 
 // Direction is one way across the link. It leaves out the journal.
 type Direction struct {
-	From           string  `json:"from"`
-	To             string  `json:"to"`
+	From string `json:"from"`
+	To   string `json:"to"`
+	// ToClients says that the site is down, so this is what the clients which prefer it read from the other.
+	// They may be at that site or at a centre. A store cannot tell, and paces both as if their bytes crossed.
+	ToClients      bool    `json:"to_clients,omitempty"`
 	BytesPerSecond float64 `json:"bytes_per_s"`
 	QueueMs        float64 `json:"queue_ms"`
 	Full           bool    `json:"full"`
@@ -35,7 +38,8 @@ type Share struct {
 	WaitingFiles   int     `json:"waiting_files"`
 }
 
-func (s *survey) link() Link {
+// link needs the voters in r.
+func (s *survey) link(r *Report) Link {
 	policy := s.best.GetLinkPolicy()
 	l := Link{RepairPercent: int(pace.RepairPercent(policy)), Ceiling: policy.GetCeiling(), Directions: []Direction{}}
 	for _, use := range s.best.GetLinkUse() {
@@ -43,6 +47,7 @@ func (s *survey) link() Link {
 			From: s.grid.Sites[use.From%2], To: s.grid.Sites[1-use.From%2],
 			QueueMs: float64(use.QueueNanos/1e3) / 1e3, Full: use.Full >= pace.FullFrom,
 		}
+		d.ToClients = r.down(d.To)
 		for _, share := range use.Shares {
 			d.BytesPerSecond += share.BytesPerSecond
 			d.Shares = append(d.Shares, Share{pace.Class(share.Class).String(), share.User, share.BytesPerSecond, int(share.WaitingFiles)})
@@ -56,13 +61,16 @@ func (s *survey) link() Link {
 func (l Link) Lines() (lines []string) {
 	for _, d := range l.Directions {
 		state := "saves do not wait for a turn"
+		to := d.To
 		switch {
+		case d.ToClients:
+			to, state = "clients that prefer "+d.To, "these are reads, and cross the link only for a client at that site"
 		case d.Full && l.Ceiling > 0 && d.BytesPerSecond > 0.9*float64(l.Ceiling):
 			state = "at the operator's ceiling, so saves wait their turn"
 		case d.Full:
 			state = "full, so saves wait their turn"
 		}
-		lines = append(lines, fmt.Sprintf("%s to %s: %s a second, queue %.0f ms; %s", d.From, d.To, human.Bytes(uint64(d.BytesPerSecond)), d.QueueMs, state))
+		lines = append(lines, fmt.Sprintf("%s to %s: %s a second, queue %.0f ms; %s", d.From, to, human.Bytes(uint64(d.BytesPerSecond)), d.QueueMs, state))
 		for _, share := range d.Shares[:min(len(d.Shares), mostShareRows)] {
 			lines = append(lines, fmt.Sprintf("%5.0f%%  %s", 100*share.BytesPerSecond/max(d.BytesPerSecond, 1), share.describe(l.RepairPercent)))
 		}

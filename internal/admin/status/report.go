@@ -151,7 +151,7 @@ func (s *survey) report() *Report {
 		CatchUp: catchUpOf(backlog), StoresInSurvey: int(backlog.GetStoresInSurvey()),
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
-	r.Link, r.Conflict = s.link(), s.conflict()
+	r.Conflict = s.conflict()
 	r.LostChanges, r.CutPaths = lostChangesOf(best), s.cutPaths()
 	r.Snapshots, r.UnusedRestores = snapshotsOf(best.Snapshots), s.unusedRestores()
 	r.Gateways, r.S3 = map[string]string{}, map[string]string{}
@@ -191,6 +191,7 @@ func (s *survey) report() *Report {
 	if r.Mode == TwoSite && r.unproven(s.otherSite(r.LeaseSite)) {
 		r.Mode = SingleSite
 	}
+	r.Link = s.link(r)
 	r.CatchUp = r.CatchUp.atLeast(r.Link.repairRate())
 	if r.Mode != TwoSite {
 		// What moves meanwhile is within one site, and does not pay what the other is owed.

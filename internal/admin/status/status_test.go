@@ -31,6 +31,7 @@ type scenario struct {
 	cramped    []string // with 3% free
 	stores     int      // at each site; zero stands for two
 	backlog    *wire.Backlog
+	link       []*wire.LinkUse
 	waitingFor string
 	journals   map[string]uint64
 	committed  uint64
@@ -76,7 +77,7 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
 		Sites: uint32(sites), Backlog: s.backlog, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
-	status.Conflict, status.SaveSites = s.conflict, uint32(s.saveSites)
+	status.Conflict, status.SaveSites, status.LinkUse = s.conflict, uint32(s.saveSites), s.link
 	if s.empty {
 		status.Epoch = 0
 	}

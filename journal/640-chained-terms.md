@@ -30,7 +30,7 @@ The rules that count on seeing each step needed these cures:
 
 - A late term of attributes is seen by a call that reaches the directory by no name. It needs only that one term.
 - An open directory's ACL is kept until its term is cleared away, which a frozen mount cannot do.
-- The kernel's time-outs stand still while a machine is suspended, so both terms of a step can outlast the lease. That is the one case in which a name can be wrong. It was reasoned, and not run.
+- The kernel's time-outs stand still while a machine is suspended, so both terms of a step can outlast the lease. That is the one case in which a name can be wrong. It was reasoned, and not run. [731](731-no-loans-where-the-kernel-can-sleep.md) closed it.
 - With a centre's credential the kernel does not know of a revocation.
 
 **Names alone would have none of these,** on a mount whose kernel judges as the servers do. With no attributes lent, every step passes the gate. That is the third row below: a build in which `LendAttrs` lends nothing.

@@ -410,3 +410,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [601. Some rows again, on 32 idle cores](601-single-changes-on-idle-cores.md). Shares meet their goal; relays, crowds and HDF5 do not.
 - [602. The gate, and what is left before 0.5.0](602-the-gate-and-what-is-left.md).
 - [700. Loose ends before the release](700-loose-ends-before-the-release.md). The queue of locks is simulated, and five fixes have a second reading.
+- [731. No directory is lent where the kernel can sleep](731-no-loans-where-the-kernel-can-sleep.md). `--kernel-cache` gives no old name after a suspension, and so does nothing on most kernels.

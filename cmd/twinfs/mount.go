@@ -57,14 +57,14 @@ func mountCommand(a *app) *cobra.Command {
 command is stopped. A mount that was killed is cleared away first.
 
 With --kernel-cache, a path through directories that are in use costs no request.
+It needs a kernel that cannot be suspended: one built without CONFIG_PM_SLEEP.
+Most distributions' can be, and there the option is ignored, with a warning.
 It implies --default-permissions. This then differs from a local disk:
 
   - If the mount or a program stalls for half a second while a directory
     changes, a stat that reaches the directory by no name (by a descriptor,
     ".", ".." or a mount point) can show it as it was, for 0.3 s afterwards.
     An open directory can show its old ACL while the mount is frozen.
-  - For 0.3 s after this machine wakes from suspension, paths can go through
-    directories as they were. Do not use it on a machine that is suspended.
   - After a directory in use is moved or given other rights, paths through its
     parent can wait 0.3 s, or rarely 5 s. If another machine renames it, getcwd
     fails inside it.
@@ -152,6 +152,10 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	if f.options.KernelCache && (f.behind || f.choseChecks && !f.options.DefaultPermissions) {
 		return errors.New("--kernel-cache works neither with --write-behind nor with --default-permissions=false; leave one out")
+	}
+	if err := mount.CheckSleepless(); f.options.KernelCache && err != nil {
+		a.log.Warn("--kernel-cache is ignored, since a name could outlast its lease", "error", err)
+		f.options.KernelCache = false
 	}
 	dialer, err := a.dialer()
 	if err != nil {

@@ -8,12 +8,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // startLending is start for mounts that lend live directories to the kernel. It returns the centre's, and another.
 func startLending(t *testing.T) (g *gridtest.Grid, here, there string) {
 	gridtest.Long(t)
+	if err := mount.CheckSleepless(); err != nil {
+		t.Skipf("nothing is lent here: %v", err)
+	}
 	t.Parallel()
 	g = gridtest.Start(t, "--rtt=1ms", "--stores=2", "--centres=1", "--kernel-cache")
 	return g, g.Mount(centre), g.Mount(gridtest.North)

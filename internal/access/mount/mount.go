@@ -102,7 +102,7 @@ type Options struct {
 	Protected Protected
 	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
 	DefaultPermissions bool
-	// KernelCache lends the kernel the names and attributes of directories that can change. It needs DefaultPermissions.
+	// KernelCache lends the kernel the names and attributes of directories that can change. It needs DefaultPermissions and CheckSleepless.
 	KernelCache bool
 	// AllowUnseen admits callers that are outside the mount's PID namespace.
 	AllowUnseen bool

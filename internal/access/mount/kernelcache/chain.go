@@ -22,6 +22,7 @@ import (
 //  3. So the next step from there asks for those. That request is the gate: it waits until each name there that may be wrong has run out.
 //  4. A look-up likewise waits until no attributes can be left that may be wrong, of the directory that it has found.
 //
+// The kernel's clock must not stop while the lease's goes on, so the machine must be one that cannot be suspended.
 // What is left is a late term of attributes, for a call that reaches the directory by no name. See journal/640-chained-terms.md.
 const (
 	// Terms double with use. The longest is about what a gate may have to wait.

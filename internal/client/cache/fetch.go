@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,10 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	switch cb := c.bySubject[entries]; {
 	case k.question == wire.AsksEntries && cb == nil && c.isUnsettled(now, entries):
 		return req, nil
+	case k.question == wire.AsksEntries && c.fillsUnread(dir, k.detail):
+		op := req.GetReadDir().CloneVT()
+		op.Limit = cmp.Or(op.Limit, wire.MaxNames)
+		wider.Op, wider.ToCache = &wire.Request_ReadDir{ReadDir: op}, false
 	case k.question == wire.AsksEntries:
 		op := req.GetReadDir()
 		wider.Op = &wire.Request_ReadDir{ReadDir: &wire.ReadDir{

@@ -36,6 +36,21 @@ func (c *Cache) pageBefore(dir directory, name []byte) *item {
 	return nil
 }
 
+// fillsUnread reports whether the pages that lead up to a name all but fill the cache, though nothing has been looked up in them.
+// To keep more would only evict those, and all else. A program that looks entries up by the batch, as du does, never gets so far.
+func (c *Cache) fillsUnread(dir directory, name string) bool {
+	room := c.o.Bytes - c.o.Bytes/8
+	for _, page := range slices.Backward(c.pages[dir][:c.pagesBefore(dir, name)]) {
+		if page.lookups > 0 || anyGone(page.restsOn) {
+			return false
+		}
+		if room -= page.size; room < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // reaches reports whether a page would have a name that comes after its start.
 func (it *item) reaches(name []byte) bool {
 	return !it.reply.More || len(it.entries) > 0 && string(name) <= string(it.lastName())

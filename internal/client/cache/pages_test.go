@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,7 @@ type directoryServer struct {
 	now           time.Time
 	entries       []*wire.Entry
 	misses, pages int
+	described     int // entries that were listed with their attributes
 }
 
 func newDirectoryServer(t *testing.T, entries, roomFor int) *directoryServer {
@@ -42,7 +44,11 @@ func (s *directoryServer) serve(req *wire.Request) *wire.Reply {
 		if s.pages++; found {
 			at++
 		}
-		reply.Entries, reply.More = s.entries[at:min(at+pageSize, len(s.entries))], at+pageSize < len(s.entries)
+		end := at + int(cmp.Or(list.Limit, pageSize))
+		reply.Entries, reply.More = s.entries[at:min(end, len(s.entries))], end < len(s.entries)
+		if list.Attrs {
+			s.described += len(reply.Entries)
+		}
 	} else if at, found := all.find(req.GetLookup().Names[0]); found {
 		reply.Attr = s.entries[at].Attr
 	}
@@ -72,13 +78,16 @@ func (s *directoryServer) read(req *wire.Request) *wire.Reply {
 	return s.serve(wider)
 }
 
-func (s *directoryServer) list() {
-	for op := (&wire.ReadDir{Dir: &wire.Ref{Ino: 1}}); ; {
-		reply := s.read(&wire.Request{Op: &wire.Request_ReadDir{ReadDir: op}})
-		if !reply.More {
-			return
+func (s *directoryServer) list() []*wire.Entry { return s.listAfter(nil, len(s.entries)) }
+
+// listAfter reads whole pages, until it has so many entries or the directory ends.
+func (s *directoryServer) listAfter(after []byte, enough int) (entries []*wire.Entry) {
+	for {
+		reply := s.read(&wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: &wire.Ref{Ino: 1}, After: after}}})
+		if entries = append(entries, reply.Entries...); !reply.More || len(entries) >= enough {
+			return entries
 		}
-		op = &wire.ReadDir{Dir: op.Dir, After: reply.Entries[len(reply.Entries)-1].Name}
+		after = entries[len(entries)-1].Name
 	}
 }
 
@@ -95,8 +104,8 @@ func (s *directoryServer) lookUp(entries []*wire.Entry) {
 	}
 }
 
-func (s *directoryServer) shuffled() []*wire.Entry {
-	entries := slices.Clone(s.entries)
+func shuffled(entries []*wire.Entry) []*wire.Entry {
+	entries = slices.Clone(entries)
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	return entries
 }
@@ -104,7 +113,7 @@ func (s *directoryServer) shuffled() []*wire.Entry {
 func TestAListedDirectoryThatFitsAnswersInAnyOrder(t *testing.T) {
 	s := newDirectoryServer(t, 100*pageSize, 150*pageSize)
 	s.list()
-	if s.lookUp(s.shuffled()); s.misses > 0 {
+	if s.lookUp(shuffled(s.entries)); s.misses > 0 {
 		t.Errorf("%d look-ups went to the server", s.misses)
 	}
 }
@@ -123,7 +132,37 @@ func TestADirectoryThatDoesNotFitIsFetchedOnceForAPassInOrder(t *testing.T) {
 func TestLookUpsAtRandomPayForThePagesThatTheyFetch(t *testing.T) {
 	s := newDirectoryServer(t, 100*pageSize, 10*pageSize)
 	const entries = 10_000
-	if s.lookUp(s.shuffled()[:entries]); s.pages > 2*entries/missesForNextPage+1 {
+	if s.lookUp(shuffled(s.entries)[:entries]); s.pages > 2*entries/missesForNextPage+1 {
 		t.Errorf("%d pages were fetched", s.pages)
+	}
+}
+
+func TestAListingThatOutgrowsTheCacheGoesOnWithNamesAlone(t *testing.T) {
+	const pages, room = 200, 20
+	s := newDirectoryServer(t, pages*pageSize, room*pageSize)
+	if !slices.Equal(s.list(), s.entries) {
+		t.Fatal("the listing is not the directory")
+	}
+	if s.described > room*pageSize || s.pages > room+pages*pageSize/wire.MaxNames {
+		t.Errorf("%d pages were fetched, and %d entries with their attributes", s.pages, s.described)
+	}
+	if s.lookUp(s.entries[:pageSize]); s.misses > 0 {
+		t.Error("the listing evicted its own first page")
+	}
+}
+
+// That is how du and find go through a directory: 100,000 names at a time, each batch by inode number.
+func TestBatchesThatFitAnswerInAnyOrder(t *testing.T) {
+	const pages, batch = 50, 10
+	s := newDirectoryServer(t, pages*pageSize, (batch+batch/2)*pageSize)
+	s.list()
+	var after []byte
+	for i := range pages / batch {
+		entries := s.listAfter(after, batch*pageSize)
+		after = entries[len(entries)-1].Name
+		// The name after the last entry is in the next batch's page.
+		if s.lookUp(shuffled(entries)); s.misses > 1 {
+			t.Errorf("in batch %d, %d look-ups went to the server", i, s.misses)
+		}
 	}
 }

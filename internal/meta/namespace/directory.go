@@ -17,7 +17,7 @@ const (
 	MaxName    = wire.MaxName
 	MaxTarget  = 4095  // bytes in a symbolic link
 	MaxLinks   = 65000 // names of one file
-	MaxPage    = 1024  // entries in one ReadDir
+	MaxPage    = 1024  // entries in one ReadDir, but see wire.MaxNames
 	maxLookup  = 2048  // names in one Lookup: all that fit in PATH_MAX
 	maxClimbed = 16384 // ancestors that a rename or a report will look at
 )

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -53,9 +54,9 @@ func (c *call) readDir(op *wire.ReadDir) error {
 			return err
 		}
 	}
-	limit := MaxPage
-	if op.Limit > 0 && op.Limit < MaxPage {
-		limit = int(op.Limit)
+	limit := int(min(cmp.Or(op.Limit, MaxPage), wire.MaxNames))
+	if op.Attrs {
+		limit = min(limit, MaxPage)
 	}
 	first := append(entryKey(dir.ino, op.After), 0)
 	c.r.Scan(first, entryKey(dir.ino+1, nil), func(key, value []byte) bool {

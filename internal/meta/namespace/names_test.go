@@ -160,6 +160,19 @@ func TestTimes(t *testing.T) {
 	equal(t, "the mtime after a save", saved.Mtime, c.env.Now)
 }
 
+func TestAPageOfNamesAloneIsLargerOnRequest(t *testing.T) {
+	c := newGrid(t).root
+	dir := c.ref("")
+	for i := range wire.MaxNames + 1 {
+		c.ok(&wire.Create{Dir: dir, Name: numbered(i)})
+	}
+	equal(t, "the usual page", len(c.ok(&wire.ReadDir{Dir: dir}).Entries), MaxPage)
+	page := c.ok(&wire.ReadDir{Dir: dir, Limit: math.MaxUint32})
+	equal(t, "the largest page", len(page.Entries), wire.MaxNames)
+	equal(t, "whether more follow", page.More, true)
+	equal(t, "the rest", len(c.ok(&wire.ReadDir{Dir: dir, After: page.Entries[wire.MaxNames-1].Name}).Entries), 1)
+}
+
 func TestAListingHasNoSkipsOrRepeatsWhileTheDirectoryChanges(t *testing.T) {
 	c := newGrid(t).root
 	dir := c.ref("")
@@ -168,7 +181,7 @@ func TestAListingHasNoSkipsOrRepeatsWhileTheDirectoryChanges(t *testing.T) {
 		c.ok(&wire.Create{Dir: dir, Name: numbered(2 * i)})
 		stable = append(stable, string(numbered(2*i)))
 	}
-	equal(t, "the largest page", len(c.ok(&wire.ReadDir{Dir: dir, Limit: math.MaxUint32}).Entries), MaxPage)
+	equal(t, "the largest page", len(c.ok(&wire.ReadDir{Dir: dir, Limit: math.MaxUint32, Attrs: true}).Entries), MaxPage)
 	for after, more, i := []byte(nil), true, 0; more; i++ {
 		page := c.ok(&wire.ReadDir{Dir: dir, After: after, Limit: 100, Attrs: true})
 		for _, entry := range page.Entries {

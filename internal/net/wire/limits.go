@@ -4,6 +4,8 @@ package wire
 const (
 	// MaxName is the length of the longest name in a directory.
 	MaxName = 255
+	// MaxNames is the most entries that a ReadDir without attributes can ask for. A server may give fewer.
+	MaxNames = 8192
 	// MaxBlob is the size of the largest blob.
 	MaxBlob = 1 << 30
 	// MaxRepeats is how often one attempt at an upload may be repeated because it is late.

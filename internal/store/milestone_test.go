@@ -13,8 +13,7 @@ func TestX960AStoreRemembersItsMilestoneThroughAPowerCut(t *testing.T) {
 	n, given := r.nodes[0], &wire.Milestone{Epoch: 3, Version: 7, Boot: 1 << 63}
 	n.given.Store(given)
 	r.eventually("the milestone is written", func() bool {
-		_, err := n.fs.Stat("/data/" + milestoneFile)
-		return err == nil
+		return milestoneDisk{n.fs, "/data"}.readAt(slotsFile, 0) != nil
 	})
 	n.given.Store(nil)
 	n.stop() // which waits for the write to end

@@ -20,8 +20,7 @@ const (
 	slotsFile = "milestone.slots"
 	// slotBytes is a page, so that a torn write of one slot leaves the other alone.
 	slotBytes = 4096
-	// milestoneFile is what release 0.2.0 reads. It has the milestone for as long as that release could have
-	// written it, which is until protocol 5 is retired. Nothing waits for the stores until then.
+	// milestoneFile is where earlier releases kept a plain milestone. It counts until a slot is written.
 	milestoneFile = "milestone"
 )
 
@@ -100,8 +99,6 @@ func (d milestoneDisk) write(m *wire.Milestone) error {
 	order := []int64{0, slotBytes}
 	if d.readAt(slotsFile, 0) != nil {
 		order = []int64{slotBytes, 0}
-	} else if isPlain(m) && d.readAt(slotsFile, slotBytes) == nil {
-		return durable.Replace(d.fs, d.path(milestoneFile), []byte(milestoneText(m)))
 	}
 	file, err := d.fs.OpenReadWrite(d.path(slotsFile), vfs.WriteCategoryUnspecified)
 	if err != nil {

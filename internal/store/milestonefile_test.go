@@ -38,15 +38,15 @@ func spoilSlot(t *testing.T, d milestoneDisk, offset int64) {
 	}
 }
 
-func TestRelease020FindsItsMilestoneUntilOneSaysMore(t *testing.T) {
+func TestAnEarlierReleasesMilestoneCountsUntilAnotherIsWritten(t *testing.T) {
 	plain := &wire.Milestone{Epoch: 3, Version: 7, Boot: 9}
-	d := diskWithMilestones(t, plain)
-	if text, err := durable.ReadFile(d.fs, d.path(milestoneFile)); string(text) != milestoneText(plain) {
-		t.Errorf("its file has %q: %v", text, err)
-	}
-	plain.Version++ // that release runs again
-	if err := durable.Replace(d.fs, d.path(milestoneFile), []byte(milestoneText(plain))); err != nil || !d.read().EqualVT(plain) {
+	d := diskWithMilestones(t)
+	if err := errors.Join(durable.Replace(d.fs, d.path(milestoneFile), []byte(milestoneText(plain))), d.allocate()); err != nil || !d.read().EqualVT(plain) {
 		t.Errorf("what it wrote is read as %v: %v", d.read(), err)
+	}
+	plain.Version++
+	if err := d.write(plain); err != nil || !d.read().EqualVT(plain) {
+		t.Errorf("the next is read as %v: %v", d.read(), err)
 	}
 	diskWithMilestones(t, plain, milestoneAt(1), plain)
 }

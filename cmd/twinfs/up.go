@@ -64,6 +64,7 @@ passes an emulated link. Run again on the same folder, the grid resumes with its
 	flags.BoolVar(&o.BothKinds, "both-kinds", false, "give each site one more mount, SITE-behind, which writes behind")
 	// This is off for the same reason. Its gains and risks are beside mount's flag, and in journal/640-chained-terms.md.
 	flags.BoolVar(&o.KernelCache, "kernel-cache", false, "pass --kernel-cache to every mount that does not write behind")
+	flags.StringVar(&o.Program, "program", "", "resume the grid on the older build that made it, at `PATH`, to rehearse an upgrade")
 	flags.StringArrayVar(&o.Tuning, "set", nil, "put `KEY=VALUE` in the configuration's tuning, as in grace=2s")
 	linkFlags(cmd, &o.Link)
 	return cmd

@@ -204,14 +204,19 @@ func (r *Remote) Do(ctx context.Context, action Action, targets ...string) error
 
 // Install has targets run another build of twinfs, from their next start on.
 func (r *Remote) Install(ctx context.Context, program string, targets ...string) error {
-	program, err := exec.LookPath(program)
-	if err == nil {
-		program, err = filepath.Abs(program)
-	}
+	program, err := findProgram(program)
 	if err != nil {
 		return err
 	}
 	return r.tell(ctx, order{Action: install, Program: program, Targets: targets})
+}
+
+func findProgram(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
 
 // Cut silences the path between two sites, or only what from sends to to.

@@ -77,6 +77,7 @@ type Options struct {
 	WriteBehind bool     // is passed on to every mount
 	KernelCache bool     // likewise, unless that is
 	BothKinds   bool     // each site has one more mount, which writes behind
+	Program     string   // the build that every process runs until another is installed; empty for this one
 	// Out gets the lines that a person watches.
 	Out io.Writer
 	// Ready is called once, when everything is serving.
@@ -117,6 +118,11 @@ type lab struct {
 func Up(ctx context.Context, o Options) (err error) {
 	if err := o.validate(); err != nil {
 		return err
+	}
+	if o.Program != "" {
+		if o.Program, err = findProgram(o.Program); err != nil {
+			return err
+		}
 	}
 	dir, lock, err := claim(o.Dir)
 	if err != nil {
@@ -190,13 +196,19 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 	}
 	for _, r := range grid.RelaysOf(Centre) {
 		cacheDir := filepath.Join(grid.Dir, "nodes", r.Name)
-		p := l.newProcess(r.Name, Centre, config.RoleRelay, r.Name, "--"+PlaceFlag, Centre,
-			"--cache-memory=256MiB", "--cache-dir", cacheDir)
+		args := []string{config.RoleRelay, r.Name, "--" + PlaceFlag, Centre, "--cache-memory=256MiB"}
+		if o.Program == "" { // a relay of 0.4.0 has no cache on disk
+			args = append(args, "--cache-dir", cacheDir)
+		}
+		p := l.newProcess(r.Name, Centre, args...)
 		p.web, p.metrics, p.node.Data = r.Address, r.Metrics, cacheDir
 		l.relays = append(l.relays, p)
 	}
 	if err := l.addMounts(o, reserved); err != nil {
 		return nil, err
+	}
+	for _, p := range slices.Concat(l.servers, l.clients(), l.relays) {
+		p.program = o.Program
 	}
 	l.router = metaclient.New(metaclient.Options{Dialer: direct})
 	return l, nil

@@ -32,6 +32,10 @@ func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
 	}
 	progress("at the end")
 	stop()
+	wantPromiseNeverLowered(t, g)
+}
+
+func wantPromiseNeverLowered(t *testing.T, g *gridtest.Grid) {
 	for _, e := range g.Status().Events {
 		t.Log(e.Reason)
 		if strings.Contains(e.Reason, "single-site") {

@@ -43,7 +43,7 @@ func benchCommand(a *app) *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}
 	cmd.AddCommand(benchToolsCommand(a), benchMetaCommand(a), benchSoakCommand(a), benchFailoverCommand(a), benchCrowdCommand(a), stormCommand(a), catchUpCommand(a))
-	cmd.AddCommand(rankCommand(), verifyCommand(), sumCommand(), benchHotFileCommand(a), benchPythonCommand(a), benchSlowCommand(a), benchSharedFileCommand(a))
+	cmd.AddCommand(rankCommand(), verifyCommand(), sumCommand(), benchHotFileCommand(a), benchReadersCommand(a), benchPythonCommand(a), benchSlowCommand(a), benchSharedFileCommand(a))
 	o := bench.Options{Workload: "save"}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&o.On, "on", nil, "`mounts` to write through")

@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,8 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
@@ -126,20 +130,68 @@ func benchHotFileCommand(a *app) *cobra.Command {
 		for i := 0; i < j.machines && err == nil; i++ {
 			var dialer *transport.Dialer
 			dialer, err = transport.NewDialer(j.grid, j.grid.Credential(config.Admin), j.grid.Sites[i%2])
-			works = append(works, func(ctx context.Context) error { return readHotFile(ctx, dialer, contents) })
+			works = append(works, func(ctx context.Context) error { return readHotFile(ctx, dialer, "hot", contents) })
 		}
 		return works, err
 	})
 }
 
-func readHotFile(ctx context.Context, dialer *transport.Dialer, want []byte) error {
+func benchReadersCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "readers PATH LOCAL-COPY",
+		Short:   "Be one machine's share of hot-file, on a grid that is running",
+		Example: "  twinfs-test bench readers /hot input --credential harwell --at $start",
+		Args:    cobra.ExactArgs(2),
+	}
+	clients := cmd.Flags().Uint16("clients", 100, "Go clients, each with its own connections and cache")
+	at := cmd.Flags().Int64("at", 0, "when to start, in `seconds` since 1970 (default: at once)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		procs.WidenDescriptors()
+		contents, err := os.ReadFile(args[1])
+		if err != nil {
+			return err
+		}
+		began, count := time.Now(), int(*clients)
+		switch {
+		case count == 0:
+			return errors.New("it needs at least one client")
+		case *at != 0 && *at <= began.Unix():
+			return errors.New("the time of --at has passed; give a later one")
+		case *at != 0:
+			began = time.Unix(*at, 0)
+		}
+		wait.Sleep(cmd.Context(), time.Until(began))
+		used, took, failures := procs.ProcessorTime(), make([]float64, count), make([]error, count)
+		var readers sync.WaitGroup
+		for i := range count {
+			readers.Go(func() {
+				var dialer *transport.Dialer
+				if dialer, failures[i] = a.dialer(); failures[i] == nil {
+					failures[i] = readHotFile(cmd.Context(), dialer, args[0], contents)
+				}
+				took[i] = time.Since(began).Seconds()
+			})
+		}
+		readers.Wait()
+		if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+			return fmt.Errorf("%d of %d clients failed; the first: %w", len(failures), count, failures[0])
+		}
+		slices.Sort(took)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d clients: half after %.1f s, 90%% after %.1f, the last after %.1f; they used %.1f s of processor\n",
+			count, took[(count-1)/2], took[(count-1)*9/10], took[count-1], (procs.ProcessorTime() - used).Seconds())
+		return err
+	}
+	return cmd
+}
+
+func readHotFile(ctx context.Context, dialer *transport.Dialer, path string, want []byte) error {
 	dialer.Place = lab.Centre
 	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{Cache: client.NewCache(16 << 20)})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	f, err := c.Open(ctx, "hot")
+	f, err := c.Open(ctx, path)
 	if err != nil {
 		return err
 	}

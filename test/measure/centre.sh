@@ -25,26 +25,35 @@ for line in "user add ada --home /ada" "user add bob" "group add physics" "group
 done
 mkdir "$work/m"
 twinfs mount "$work/m" --credential centre --lab-place centre --cache-memory 256MiB 2>"$work/mount.log" &
+mounter=$!
 until mountpoint -q "$work/m"; do sleep 0.2; done
 
 ada() { setpriv --reuid 501 --regid 501 --clear-groups env -u TWINFS_CONFIG sh -c "cd $work/m/ada; $1"; }
 has() { twinfs "$1" --help 2>&1 | grep -q -- "$2"; }
 
-relays() {
-	grep -A4 'name = .centre-relay' "$TWINFS_CONFIG" | awk -F"['\"]" '/metrics/ { print $2 "/metrics" }' | xargs curl -s |
-		awk -v name="$1" '$1 == name { sum += $2 } END { printf "%.2f", sum }'
+# total adds up a metric of the nodes whose names match.
+total() {
+	grep -A5 "name = .$1" "$TWINFS_CONFIG" | awk -F"['\"]" '/metrics/ { print $2 "/metrics" }' | xargs curl -s |
+		awk -v name="$2" '$1 == name { sum += $2 } END { printf "%.2f", sum }'
+}
+
+counts() {
+	echo "$(total centre-relay twinfs_relay_fetched_bytes_total) $(total centre-relay twinfs_relay_served_bytes_total)" \
+		"$(total centre-relay process_cpu_seconds_total) $(total '.*-store' process_cpu_seconds_total)" \
+		"$(awk -v tick="$(getconf CLK_TCK)" '{ print ($14 + $15) / tick }' "/proc/$mounter/stat")"
 }
 
 timed() {
-	local began fetched served used
-	fetched=$(relays twinfs_relay_fetched_bytes_total) served=$(relays twinfs_relay_served_bytes_total) used=$(relays process_cpu_seconds_total)
-	began=$EPOCHREALTIME
+	local before
+	before="$(counts) $EPOCHREALTIME"
 	ada "$2" >/dev/null
-	echo "$began $EPOCHREALTIME $fetched $(relays twinfs_relay_fetched_bytes_total) $served $(relays twinfs_relay_served_bytes_total) $used $(relays process_cpu_seconds_total)" |
-		awk -v what="$1" '{ printf "%s: %.2f s", what, $2 - $1 }
-			$4 + $6 > $3 + $5 { printf "; relays fetched %.1f MB", ($4 - $3) / 1e6 }
-			$6 > $5 { printf ", served %.0f, at %.2f s a GB", ($6 - $5) / 1e6, ($8 - $7) / ($6 - $5) * 1e9 }
-			{ print "" }'
+	echo "$before $EPOCHREALTIME $(counts)" | awk -v what="$1" '{
+		fetched = $8 - $1; served = $9 - $2
+		printf "%s: %.2f s", what, $7 - $6
+		if (fetched + served > 0) printf "; relays fetched %.1f MB", fetched / 1e6
+		if (served > 0) printf ", served %.0f, at %.2f s a GB; stores %.2f, the mount %.2f", served / 1e6, ($10 - $3) / served * 1e9, ($11 - $4) / served * 1e9, ($12 - $5) / served * 1e9
+		print ""
+	}'
 }
 
 rights() {

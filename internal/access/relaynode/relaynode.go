@@ -111,6 +111,7 @@ func Run(ctx context.Context, o Options) error {
 	s.forwarder = &relay.Service{Server: rpc, Dialer: dialer, Find: s.directory.find, Serves: func(config.Node) bool { return true }}
 	wire.RegisterForwarderServer(rpc, s.forwarder)
 	wire.RegisterCentreRelayServer(rpc, s)
+	rpc.RegisterOnLanes(&wire.CentreRelay_ServiceDesc, s, wire.CentreRelay_Block_FullMethodName)
 	wire.RegisterPinsServer(rpc, s)
 	for _, meta := range o.Grid.Metas() {
 		s.tasks.Go(func() { s.directory.follow(ctx, meta) })

@@ -42,6 +42,8 @@ type way struct {
 
 	name    string
 	channel *grpc.ClientConn
+	lane    *transport.Lane // see connFor
+	asked   atomic.Uint64   // the bytes of the long blocks that it has been asked for
 	pulse   transport.Pulse
 	blocks  chan struct{} // an element for each block that is being asked for
 	pins    chan struct{} // likewise, for each that is being pinned
@@ -69,9 +71,10 @@ func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
 	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier(), caches: !isUser}
 	for _, r := range listed {
 		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce), pins: make(chan struct{}, pinsAtOnce)}
+		resting := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() })
 		// Dial fails only for another grid's credential, which the servers' dials report.
-		if channel, err := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() }).Feeling(&w.pulse).Dial(r.Node()); err == nil {
-			w.channel = channel
+		if channel, err := resting.Feeling(&w.pulse).Dial(r.Node()); err == nil {
+			w.channel, w.lane = channel, resting.Lane(r.Node())
 			w.inUse, w.leave = context.WithCancel(context.Background())
 			p.relays = append(p.relays, w)
 		}
@@ -94,6 +97,7 @@ func (p *Pool) Close() {
 	p.workers.Stop()
 	for _, w := range p.relays {
 		_ = w.channel.Close() // it fails only if closed twice
+		w.lane.Close()
 	}
 }
 

@@ -11,9 +11,11 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -144,9 +146,20 @@ func (p *Pool) readFrom(ctx context.Context, w *way, key blockKeys, req *wire.Bl
 	return false, nil
 }
 
+// connFor returns the connection for a block. A lane costs the relay a handshake, so a client that reads little has none.
+// A short block keeps off it, where it would wait behind long ones.
+func (w *way) connFor(length uint64) grpc.ClientConnInterface {
+	if length <= leafBytes || w.asked.Add(length) < sizes.FirstWindow {
+		return w.channel
+	} else if w.lane.Connect(); !w.lane.Ready() {
+		return w.channel
+	}
+	return w.lane
+}
+
 // receive appends a relay's answer to block. It stops once that has more than block had room for.
 func (w *way) receive(ctx context.Context, req *wire.BlockRequest, block []byte) (_ []byte, ofWhole bool, err error) {
-	stream, err := wire.NewCentreRelayClient(w.channel).Block(ctx, req)
+	stream, err := wire.NewCentreRelayClient(w.connFor(req.Length)).Block(ctx, req)
 	for room := cap(block); err == nil && len(block) <= room; {
 		part := segmentInto{room: block[len(block):]}
 		if err = stream.RecvMsg(&part); err == nil {

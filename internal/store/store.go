@@ -193,6 +193,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	wire.RegisterStoreServer(rpc, s)
 	rpc.RegisterOnLanes(&wire.Store_ServiceDesc, s, wire.Store_Upload_FullMethodName, wire.Store_Lane_FullMethodName, wire.Store_Read_FullMethodName)
 	wire.RegisterBlocksServer(rpc, blockServer{s})
+	rpc.RegisterOnLanes(&wire.Blocks_ServiceDesc, blockServer{s}, wire.Blocks_Fetch_FullMethodName)
 	s.tasks.Go(func() {
 		<-ctx.Done()
 		rpc.Stop()

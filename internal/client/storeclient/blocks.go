@@ -15,7 +15,7 @@ import (
 // AdmitBlock is for a relay. It asks a store that has the blob whether a request's grant is good.
 func (c *Client) AdmitBlock(ctx context.Context, req *wire.BlockRequest) error {
 	return c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
-		_, err := op.peer.blocks(0).Admit(op, req)
+		_, err := wire.NewBlocksClient(op.peer.conns[0]).Admit(op, req)
 		return err
 	})
 }
@@ -25,7 +25,14 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 	size := int(req.Length) + relay.BlockOverhead
 	block = make([]byte, 0, size)
 	err = c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
-		chunks, err := op.peer.blocks(req.Length).Fetch(op, req)
+		blocks := wire.NewBlocksClient(op.peer.conns[0])
+		if req.Length > SmallBlob {
+			lane := op.peer.lanes.take()
+			defer lane.release()
+			defer func() { op.peer.lanes.carried(len(block)) }()
+			blocks = lane.blocks
+		}
+		chunks, err := blocks.Fetch(op, req)
 		var chunk receivedChunk
 		defer chunk.release()
 		for block = block[:0]; err == nil && len(block) <= size; {
@@ -42,14 +49,6 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 		return nil
 	})
 	return block, err
-}
-
-// blocks returns the quick connection or the bulk one, as suits an answer of so many bytes.
-func (p *peer) blocks(length uint64) wire.BlocksClient {
-	if length <= SmallBlob {
-		return wire.NewBlocksClient(p.conns[0])
-	}
-	return wire.NewBlocksClient(p.conns[1])
 }
 
 // askHolders tries each copy's store once, until one answers. Waiting, and reporting bad copies, are left to the relay's client.

@@ -45,7 +45,8 @@ type lanes struct {
 type lane struct {
 	conn *transport.Lane
 	wire.StoreClient
-	load atomic.Int32 // reads, and uploads' own streams
+	blocks wire.BlocksClient
+	load   atomic.Int32 // reads, and uploads' own streams
 }
 
 // carried counts the bytes of a large transfer.

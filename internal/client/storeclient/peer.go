@@ -119,7 +119,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	}
 	for i := range p.lanes.all {
 		conn := dialer(transport.BulkContents).Lane(node)
-		p.lanes.all[i].conn, p.lanes.all[i].StoreClient = conn, wire.NewStoreClient(conn)
+		p.lanes.all[i] = lane{conn: conn, StoreClient: wire.NewStoreClient(conn), blocks: wire.NewBlocksClient(conn)}
 	}
 	for _, class := range []transport.Class{transport.SmallContents, transport.BulkContents, transport.SmallContents} {
 		conn, err := dialer(class).Dial(node)
@@ -130,7 +130,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		p.conns = append(p.conns, conn)
 	}
 	p.quick, p.bulk, p.spare = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[1]), wire.NewStoreClient(p.conns[2])
-	p.lanes.bulk.StoreClient, p.lanes.pulse = p.bulk, &p.pulse
+	p.lanes.bulk, p.lanes.pulse = lane{StoreClient: p.bulk, blocks: wire.NewBlocksClient(p.conns[1])}, &p.pulse
 	return p, nil
 }
 

@@ -21,22 +21,22 @@ import (
 
 // A laneService is the calls that a server takes on lanes.
 type laneService struct {
-	handlers map[string]grpc.StreamHandler // by method
-	server   any
+	handlers map[string]func(grpc.ServerStream) error // by method
 	workers  *wait.Workers
 }
 
-// RegisterOnLanes has the server take some of a service's streaming calls on lanes too. It is called once, before Serve.
+// RegisterOnLanes has the server take some of a service's streaming calls on lanes too. It is called before Serve.
 func (s *Server) RegisterOnLanes(service *grpc.ServiceDesc, server any, methods ...string) {
-	lanes := &laneService{handlers: map[string]grpc.StreamHandler{}, server: server, workers: wait.NewWorkers()}
+	if s.handshaker.lanes == nil {
+		s.handshaker.lanes = &laneService{handlers: map[string]func(grpc.ServerStream) error{}, workers: wait.NewWorkers()}
+	}
 	for _, method := range methods {
 		for _, stream := range service.Streams {
 			if method == "/"+service.ServiceName+"/"+stream.StreamName {
-				lanes.handlers[method] = stream.Handler
+				s.handshaker.lanes.handlers[method] = func(call grpc.ServerStream) error { return keepTab(server, call, nil, stream.Handler) }
 			}
 		}
 	}
-	s.handshaker.lanes = lanes
 }
 
 // A servedLane is the server's end of a lane.
@@ -121,7 +121,7 @@ func (l *servedLane) openLocked(number uint32, request string) {
 		if usage != nil {
 			defer usage.close()
 		}
-		c.answer(contain(method, func() error { return keepTab(l.h.lanes.server, servedCall{c}, nil, handler) }))
+		c.answer(contain(method, func() error { return handler(servedCall{c}) }))
 	})
 }
 

@@ -56,21 +56,24 @@ func (s blockServer) Fetch(req *wire.BlockRequest, stream wire.Blocks_FetchServe
 			return err
 		}
 		defer turns.Release(who, cost)
-		block, err := s.encrypt(req)
+		room := netrelay.NewBlock(req.Length)
+		defer room.Free()
+		block, err := s.encrypt(req, room.ReadOnlyData())
 		if err != nil {
 			return err
 		}
 		paced := &wire.ReadCopy{Grant: req.Grant, Length: uint64(len(block)), Far: req.Far}
 		return s.inPieces(ctx, peer, paced, func(offset int64, n int) error {
-			data := block[offset:][:n]
-			chunk := storeclient.LentChunk(transport.BufferOf(data), wire.Checksum(0, data))
+			data := room.Slice(int(offset), int(offset)+n)
+			defer data.Free()
+			chunk := storeclient.LentChunk(data, wire.Checksum(0, data.ReadOnlyData()))
 			return timer.during(func() error { return stream.SendMsg(chunk) })
 		})
 	})
 }
 
-// encrypt reads a block. The name proves that the client has the pass, and so that nothing but those bytes is cached under it.
-func (s blockServer) encrypt(req *wire.BlockRequest) ([]byte, error) {
+// encrypt makes a block at the start of room. The name proves that the client has the pass, and so that nothing but those bytes is cached under it.
+func (s blockServer) encrypt(req *wire.BlockRequest, room []byte) ([]byte, error) {
 	pass := s.seal.Pass(req.Ino, req.Blob, req.Bounds)
 	key := netrelay.KeyOf(pass, req)
 	if len(req.Copies) == 0 || !hmac.Equal(key.Name[:], req.Name) || !pass.Covers(req.Offset, req.Length) {
@@ -91,9 +94,14 @@ func (s blockServer) encrypt(req *wire.BlockRequest) ([]byte, error) {
 	if req.Checksum != shown {
 		return nil, wire.ErrHidden
 	}
-	contents := make([]byte, req.Length)
-	if err := r.Fill(contents, int64(req.Offset)); err != nil {
+	contents := transport.NewBuffer(int(req.Length))
+	defer contents.Free()
+	if err := r.Fill(contents.ReadOnlyData(), int64(req.Offset)); err != nil {
 		return nil, err
 	}
-	return key.Encrypt(s.Dialer.Cred, contents), nil
+	block := key.EncryptInto(room, s.Dialer.Cred, contents.ReadOnlyData())
+	if len(block) > len(room) {
+		return nil, wire.Errorf(wire.Internal, "the store's certificate is too long for a block")
+	}
+	return block, nil
 }

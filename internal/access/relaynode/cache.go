@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 // A source is the stores. storeclient.Client is the real one.
 type source interface {
 	AdmitBlock(context.Context, *wire.BlockRequest) error
-	FetchBlock(context.Context, *wire.BlockRequest) ([]byte, error)
+	FetchBlock(context.Context, *wire.BlockRequest) (transport.Buffer, error)
 }
 
 // A cache keeps encrypted blocks in memory, and evicts the one that was used longest ago. A blob never changes, so no block is ever out of date.
@@ -48,7 +49,8 @@ type entryKey struct {
 type entry struct {
 	key     entryKey
 	fetched chan struct{} // closed once block is set, or the fetch has failed
-	block   []byte
+	block   transport.Buffer
+	users   int   // those who have claimed it, and the cache while it is in the order. The last frees the block
 	err     error // for those who waited
 	element *list.Element
 }
@@ -69,26 +71,48 @@ func newCache(from source, limit int64) *cache {
 	return &cache{from: from, limit: limit, entries: map[entryKey]*entry{}, admitted: map[admission]time.Time{}}
 }
 
-// get returns a block, which the caller must not change. The first to ask fetches it, with its own grant, for all who ask meanwhile.
-func (c *cache) get(ctx context.Context, req *wire.BlockRequest) ([]byte, error) {
-	for {
+// get returns a block, which the caller frees. The first to ask fetches it, with its own grant, for all who ask meanwhile.
+func (c *cache) get(ctx context.Context, req *wire.BlockRequest) (block transport.Buffer, err error) {
+	for block == nil && err == nil {
 		e, isNew := c.claim(keyOf(req))
 		if isNew {
-			return c.fetch(ctx, e, req)
+			err = c.fetch(ctx, e, req)
+		} else {
+			err = c.await(ctx, e, req)
 		}
-		if err := c.admit(ctx, req); err != nil {
-			return nil, err
+		if err == nil && e.block != nil {
+			block = e.block
+			block.Ref()
 		}
-		select {
-		case <-e.fetched:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if e.block != nil || e.err != nil {
-			return e.block, e.err
-		}
+		c.mu.Lock()
+		e.leave()
+		c.mu.Unlock()
+	}
+	return block, err
+}
+
+// await returns once another's fetch is over.
+func (c *cache) await(ctx context.Context, e *entry, req *wire.BlockRequest) error {
+	if err := c.admit(ctx, req); err != nil {
+		return err
+	}
+	select {
+	case <-e.fetched:
+		return e.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
+
+// leave needs the cache's lock.
+func (e *entry) leave() {
+	if e.users--; e.users == 0 && e.block != nil {
+		e.block.Free()
+	}
+}
+
+// cost counts all of the room that the block lies in.
+func (e *entry) cost() int64 { return int64(cap(e.block.ReadOnlyData())) + entryBytes }
 
 func (c *cache) claim(key entryKey) (e *entry, isNew bool) {
 	c.mu.Lock()
@@ -99,15 +123,16 @@ func (c *cache) claim(key entryKey) (e *entry, isNew bool) {
 	} else if e.element != nil {
 		c.order.MoveToFront(e.element)
 	}
+	e.users++
 	return e, isNew
 }
 
-func (c *cache) fetch(ctx context.Context, e *entry, req *wire.BlockRequest) ([]byte, error) {
+func (c *cache) fetch(ctx context.Context, e *entry, req *wire.BlockRequest) error {
 	asked := time.Now()
 	block, err := c.from.FetchBlock(ctx, req)
 	if err == nil {
 		c.noteAdmission(admissionOf(req), asked)
-		fetchedBytes.Add(float64(len(block)))
+		fetchedBytes.Add(float64(block.Len()))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -118,19 +143,20 @@ func (c *cache) fetch(ctx context.Context, e *entry, req *wire.BlockRequest) ([]
 		if delete(c.entries, e.key); ctx.Err() == nil && wire.KindOf(err) == wire.Unreachable {
 			e.err = err
 		}
-		return nil, err
+		return err
 	}
-	e.block, e.element = block, c.order.PushFront(e)
-	for c.bytes += int64(cap(block)) + entryBytes; c.bytes > c.limit; {
+	e.block, e.element, e.users = block, c.order.PushFront(e), e.users+1
+	for c.bytes += e.cost(); c.bytes > c.limit; {
 		c.removeLocked(c.order.Back().Value.(*entry))
 	}
-	return block, nil
+	return nil
 }
 
 func (c *cache) removeLocked(e *entry) {
 	c.order.Remove(e.element)
 	delete(c.entries, e.key)
-	c.bytes -= int64(cap(e.block)) + entryBytes
+	c.bytes -= e.cost()
+	e.leave()
 }
 
 // admit has a store judge a request's grant, unless one lately has.

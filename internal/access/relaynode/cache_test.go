@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -28,12 +29,12 @@ func (*fakeStores) AdmitBlock(_ context.Context, req *wire.BlockRequest) error {
 	return nil
 }
 
-func (f *fakeStores) FetchBlock(ctx context.Context, req *wire.BlockRequest) ([]byte, error) {
+func (f *fakeStores) FetchBlock(ctx context.Context, req *wire.BlockRequest) (transport.Buffer, error) {
 	f.fetches.Add(1)
 	if time.Sleep(time.Second); f.down {
 		return nil, wire.Unreachable
 	}
-	return make([]byte, blockBytes), errors.Join(ctx.Err(), f.AdmitBlock(ctx, req))
+	return transport.BufferOf(make([]byte, blockBytes)), errors.Join(ctx.Err(), f.AdmitBlock(ctx, req))
 }
 
 func request(block byte) *wire.BlockRequest {
@@ -70,7 +71,7 @@ func TestACrowdSharesOneFetch(t *testing.T) {
 			synctest.Wait()
 			for range 100 {
 				crowd.Go(func() {
-					if block, err := cache.get(t.Context(), request(1)); err == nil && len(block) == blockBytes {
+					if block, err := cache.get(t.Context(), request(1)); err == nil && block.Len() == blockBytes {
 						served.Add(1)
 					}
 				})

@@ -71,5 +71,8 @@ func (s *server) pinBlock(ctx context.Context, pin *wire.Pin, req *wire.BlockReq
 	if err != nil {
 		return err
 	}
-	return s.pins.onDisk(func() error { return s.cache.shelf.put(ctx, key, block) })
+	return s.pins.onDisk(func() error {
+		defer block.Free() // here, since the write may outlast this call. If none begins, the collector takes the block
+		return s.cache.shelf.put(ctx, key, block.ReadOnlyData())
+	})
 }

@@ -75,11 +75,13 @@ func (c *cache) read(ctx context.Context, req *wire.BlockRequest, span relay.Spa
 	block, err := c.get(ctx, req)
 	if err != nil {
 		return nil, err
-	} else if !here {
+	}
+	defer block.Free()
+	if !here {
 		c.shelf.putLater(keyOf(req), block)
 	}
-	for from, to := range partsOf(span, int64(len(block))) {
-		parts = append(parts, transport.BufferOf(block[from:to]))
+	for from, to := range partsOf(span, int64(block.Len())) {
+		parts = append(parts, block.Slice(int(from), int(to)))
 	}
 	return parts, nil
 }

@@ -233,13 +233,15 @@ func (s *shelf) readFile(key entryKey, span relay.Span) (parts []transport.Buffe
 }
 
 // putLater keeps a block, if the disk is keeping up.
-func (s *shelf) putLater(key entryKey, block []byte) {
+func (s *shelf) putLater(key entryKey, block transport.Buffer) {
 	if s == nil || s.stuck.Load() > 0 || !s.writing.TryAcquire(key.space()) {
 		return
 	}
+	block.Ref()
 	s.tasks.Go(func() {
 		defer s.writing.Release(key.space())
-		s.check(s.put(context.Background(), key, block))
+		defer block.Free()
+		s.check(s.put(context.Background(), key, block.ReadOnlyData()))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,11 +21,12 @@ func (c *Client) AdmitBlock(ctx context.Context, req *wire.BlockRequest) error {
 	})
 }
 
-// FetchBlock is for a relay. It returns an encrypted block, which only the relay's client can verify.
-func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block []byte, err error) {
-	size := int(req.Length) + relay.BlockOverhead
-	block = make([]byte, 0, size)
-	err = c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
+// FetchBlock is for a relay. It returns an encrypted block, which only the relay's client can verify. The caller frees it.
+func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (transport.Buffer, error) {
+	room, size := relay.NewBlock(req.Length), int(req.Length)+relay.BlockOverhead
+	defer room.Free()
+	var block []byte
+	err := c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
 		blocks := wire.NewBlocksClient(op.peer.conns[0])
 		if req.Length > SmallBlob {
 			lane := op.peer.lanes.take()
@@ -35,7 +37,7 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 		chunks, err := blocks.Fetch(op, req)
 		var chunk receivedChunk
 		defer chunk.release()
-		for block = block[:0]; err == nil && len(block) <= size; {
+		for block = room.ReadOnlyData()[:0]; err == nil && len(block) <= size; {
 			chunk.into = block[len(block):size]
 			if err = chunks.RecvMsg(&chunk); err == nil {
 				block = append(block, chunk.Data...) // the bytes are in place already, unless they are few or too many
@@ -48,7 +50,10 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 		}
 		return nil
 	})
-	return block, err
+	if err != nil {
+		return nil, err
+	}
+	return room.Slice(0, len(block)), nil
 }
 
 // askHolders tries each copy's store once, until one answers. Waiting, and reporting bad copies, are left to the relay's client.

@@ -8,8 +8,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
+
+	"google.golang.org/grpc/mem"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,6 +24,29 @@ const (
 	BlockOverhead = mostLeaves*(nonceAndTag+sha256.Size) + auth.MaxBlockSignature
 	nonceAndTag   = 12 + 16
 )
+
+// NewBlock returns room for a block with so many bytes of contents. It is not cleared. A relay's cache
+// is charged for all of the room, so only that for the longest blocks is used again.
+func NewBlock(length uint64) transport.Buffer {
+	if length < MaxBlock-MaxBlock/8 {
+		return transport.BufferOf(make([]byte, length+BlockOverhead))
+	}
+	return mem.NewBuffer(blockBuffers.Get(0), &blockBuffers)
+}
+
+var blockBuffers blockPool
+
+// A blockPool is a mem.BufferPool of room for the longest block.
+type blockPool struct{ free sync.Pool }
+
+func (p *blockPool) Get(int) *[]byte {
+	if room, ok := p.free.Get().(*[]byte); ok {
+		return room
+	}
+	return new(make([]byte, MaxBlock+BlockOverhead))
+}
+
+func (p *blockPool) Put(room *[]byte) { p.free.Put(room) }
 
 // A Name stands for a block in a relay's cache. It tells nothing of the block's key.
 type Name [16]byte
@@ -64,10 +91,15 @@ func compareCopies(a, b *wire.Copy) int {
 
 // Encrypt returns the block for some contents, signed by a store.
 func (k BlockKey) Encrypt(store *auth.Credential, contents []byte) []byte {
+	return k.EncryptInto(nil, store, contents)
+}
+
+// EncryptInto is Encrypt, and makes the block at the start of room if it fits there.
+func (k BlockKey) EncryptInto(room []byte, store *auth.Credential, contents []byte) []byte {
 	if k.leaves {
-		return k.encryptLeaves(store, contents)
+		return k.encryptLeaves(room[:0], store, contents)
 	}
-	block := k.aead.Seal(make([]byte, 0, len(contents)+BlockOverhead), nil, contents, nil)
+	block := k.aead.Seal(room[:0], nil, contents, nil)
 	return append(block, store.SignBlock(k.digest(block))...)
 }
 

@@ -47,8 +47,8 @@ func wholeAround(pass *wire.Pass, at uint64) (offset, length uint64) {
 	return at, 0
 }
 
-func (k BlockKey) encryptLeaves(store *auth.Credential, contents []byte) []byte {
-	block, sums := make([]byte, 0, len(contents)+BlockOverhead), make([]byte, 0, mostLeaves*sha256.Size)
+func (k BlockKey) encryptLeaves(block []byte, store *auth.Credential, contents []byte) []byte {
+	sums := make([]byte, 0, mostLeaves*sha256.Size)
 	for leaf := range slices.Chunk(contents, leafBytes) {
 		start := len(block)
 		block = k.aead.Seal(block, nil, leaf, nil)

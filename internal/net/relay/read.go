@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -34,8 +33,6 @@ var (
 	badBlocks = monitor.New.NewCounter(prometheus.CounterOpts{
 		Name: "twinfs_client_relay_bad_blocks_total", Help: "Blocks from a relay that failed their check, and were read from a store instead.",
 	})
-
-	blockBuffers = sync.Pool{New: func() any { return new([MaxBlock + BlockOverhead]byte) }}
 )
 
 // ReadAt fills as much of the start of contents as the relays can give, and returns how much that is.
@@ -126,9 +123,9 @@ func (p *Pool) readFrom(ctx context.Context, w *way, key blockKeys, req *wire.Bl
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	buffer := blockBuffers.Get().(*[MaxBlock + BlockOverhead]byte)
+	buffer := blockBuffers.Get(0)
 	defer blockBuffers.Put(buffer)
-	block, ofWhole, err := w.receive(ctx, req, buffer[:0:max(req.Length, req.Whole.GetLength())+BlockOverhead])
+	block, ofWhole, err := w.receive(ctx, req, (*buffer)[:0:max(req.Length, req.Whole.GetLength())+BlockOverhead])
 	if ofWhole && req.Whole != nil {
 		good = err == nil && key.whole.decryptLeaves(p.direct.Cred, contents, block, req.Offset-req.Whole.Offset)
 	} else {

@@ -50,6 +50,8 @@ It can decrypt neither. ` + "`twinfs node add NAME --centre CENTRE`" + ` sets on
 			if self, listed := o.Grid.Relay(o.Name); listed {
 				defer observe(o.Grid.Credential(o.Name), self.Metrics, o.Log)()
 			}
+			procs.PreferHugePages(min(o.CacheBytes, config.MachineMemory()/4))
+			procs.RelaxTimers()
 			procs.WidenDescriptors()
 			defer procs.Fit(2)()
 			return relaynode.Run(cmd.Context(), o)

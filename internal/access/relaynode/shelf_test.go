@@ -1,16 +1,22 @@
 package relaynode
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/mem"
 
 	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -152,6 +158,53 @@ func TestAShelfsFaultsCostOnlyFetches(t *testing.T) {
 		stolen.Grant.Ino++
 		if _, err := r.read(r.Context(), stolen, relay.Span{}); !errors.Is(err, wire.Unauthorized) {
 			r.Errorf("a block on the disk was asked for with another file's grant: %v", err)
+		}
+	})
+}
+
+// lendingStores fill each block with its name's first byte, and wipe it when it is given back.
+type lendingStores struct {
+	fakeStores
+	lent atomic.Int32
+}
+
+func (s *lendingStores) Get(size int) *[]byte { s.lent.Add(1); return new(make([]byte, size, 4*size)) }
+func (s *lendingStores) Put(room *[]byte)     { s.lent.Add(-1); clear(*room) }
+
+func (s *lendingStores) FetchBlock(ctx context.Context, req *wire.BlockRequest) (transport.Buffer, error) {
+	if _, err := s.fakeStores.FetchBlock(ctx, req); err != nil {
+		return nil, err
+	}
+	room := s.Get(blockBytes)
+	copy(*room, bytes.Repeat(req.Name[:1], blockBytes))
+	return mem.NewBuffer(room, s), nil
+}
+
+func TestAnEvictedBlocksRoomIsGivenBackByItsLastUser(t *testing.T) {
+	withShelf(t, func(r *shelfRig) {
+		stores, hung := new(lendingStores), make(chan struct{})
+		r.from, r.fault = stores, func() error { <-hung; return nil }
+		read := func(ctx context.Context) {
+			parts, err := r.read(ctx, request(9), relay.Span{})
+			if time.Sleep(time.Second); ctx.Err() == nil && (err != nil || bytes.Count(parts[0].ReadOnlyData(), []byte{9}) != blockBytes) {
+				r.Errorf("a reader's block is wrong: %v", err)
+			}
+			free(parts)
+		}
+		var crowd sync.WaitGroup
+		impatient, cancel := context.WithTimeout(r.Context(), time.Millisecond)
+		defer cancel()
+		for _, ctx := range []context.Context{r.Context(), impatient, r.Context(), r.Context()} {
+			crowd.Go(func() { read(ctx) })
+			synctest.Wait()
+		}
+		if crowd.Wait(); stores.lent.Load() != 1 {
+			r.Errorf("while the disk has yet to take one block, %d are lent", stores.lent.Load())
+		}
+		close(hung)
+		synctest.Wait()
+		if read(r.Context()); stores.lent.Load() != 0 || stores.fetches.Load() != 1 {
+			r.Errorf("at the end %d blocks are lent, of %d fetched", stores.lent.Load(), stores.fetches.Load())
 		}
 	})
 }

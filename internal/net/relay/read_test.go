@@ -8,6 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
@@ -146,5 +151,55 @@ func TestX2213ABlockIsAskedOfItsKeeperAgain(t *testing.T) {
 	filled := pool.ReadAt(t.Context(), &wire.Grant{Ino: ino, Read: true}, ino, blob, contents, 0)
 	if strays := relays[0].strays.Load() + relays[1].strays.Load(); filled != len(contents) || strays > 0 {
 		t.Errorf("the relays gave %d bytes, and %d blocks were asked of both", filled, strays)
+	}
+}
+
+// A lanedRelay counts the blocks that it is asked for on a lane, and fails the first as a lane that breaks would.
+type lanedRelay struct {
+	faultyRelay
+	onLanes atomic.Int32
+}
+
+func (l *lanedRelay) Block(req *wire.BlockRequest, s wire.CentreRelay_BlockServer) error {
+	if grpc.ServerTransportStreamFromContext(s.Context()) == nil && l.onLanes.Add(1) == 1 {
+		_ = s.Send(&wire.Segment{Data: make([]byte, 100<<10)})
+		return status.Error(codes.Unavailable, "the connection has failed")
+	}
+	return l.faultyRelay.Block(req, s)
+}
+
+func TestLongBlocksComeToTakeALane(t *testing.T) {
+	const ino = 7
+	g, contents, laned := testgrid.New(t), make([]byte, relay.MaxBlock), new(lanedRelay)
+	rand.Read(contents)
+	blob := &wire.Blob{Id: &wire.BlobID{Number: 1}, Size: uint64(len(contents))}
+	blob.Passes = []*wire.Pass{g.Seal().Pass(ino, blob.Id, []uint64{0, blob.Size})}
+	store, reader := g.Dialer(g.Stores()[0].Name).Cred, g.Issue(auth.RoleCentre, "harwell")
+	laned.answer = func(req *wire.BlockRequest) []byte {
+		return relay.KeyOf(blob.Passes[0], req).Encrypt(store, contents[:req.Length])
+	}
+	g.Relays = []config.Relay{{Name: "relay1", Centre: "harwell", Address: g.Witness().Address}}
+	server := transport.NewServer(g.Issue(auth.RoleRelay, "relay1"))
+	wire.RegisterCentreRelayServer(server, laned)
+	server.RegisterOnLanes(&wire.CentreRelay_ServiceDesc, laned, wire.CentreRelay_Block_FullMethodName)
+	(&rig{T: t}).serve(server, g.Relays[0].Node())
+	if err := reader.Gate().Retire(); err != nil {
+		t.Fatal(err)
+	}
+	pool := relay.NewPool(&transport.Dialer{Grid: g.Grid, Cred: reader}, nil)
+	defer pool.Close()
+	read := func(length int) {
+		got := make([]byte, length)
+		if n := pool.ReadAt(t.Context(), &wire.Grant{Ino: ino, Read: true}, ino, blob, got, 0); !bytes.Equal(got, contents[:length]) {
+			t.Fatalf("the relay gave %d bytes of %d, which may be wrong", n, length)
+		}
+	}
+	for began := time.Now(); laned.onLanes.Load() < 3; read(len(contents)) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("no lane was used")
+		}
+	}
+	if read(4 << 10); laned.onLanes.Load() != 3 {
+		t.Error("a short block took the lane")
 	}
 }

@@ -83,6 +83,8 @@ func TestClient(t *testing.T) {
 		"a large tree is listed and removed":  testLargeTree,
 		"a put from memory is like any other": testPutFromMemory,
 		"it is an fs.FS":                      testFS,
+		"a put from a file is like any other": testPutFromFiles,
+		"a walk lists ahead":                  testListingAhead,
 	} {
 		t.Run(name, func(t *testing.T) {
 			tr := trial{T: t, ctx: t.Context()}

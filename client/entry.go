@@ -42,7 +42,7 @@ func (d *Dir) Lookup(ctx context.Context, name string) (e *Entry, err error) {
 // Entry returns the file that was seen in a listing of d, or made in it.
 func (d *Dir) Entry(info *Info) *Entry {
 	at := Dir{client: d.client, ref: info.attr.Ref(), names: slices.Concat(d.names, []string{info.name}), stale: info.stale}
-	at.plain, at.recoverable = d.plain, d.recoverable
+	at.plain, at.recoverable, at.ahead = d.plain, d.recoverable, d.ahead
 	return &Entry{at: place{Dir: at, kind: info.attr.GetMode() & syscall.S_IFMT}, info: info}
 }
 

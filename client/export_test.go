@@ -23,3 +23,6 @@ func (r saveRefuser) Do(ctx context.Context, request *wire.Request) (*wire.Reply
 	}
 	return r.requester.Do(ctx, request)
 }
+
+// AwaitAhead waits until the listings that are being fetched for a walk have come.
+func AwaitAhead(d *Dir) { d.ahead.fetches.Wait() }

@@ -39,8 +39,10 @@ func resolve[T any](s *dirFS, op, name string, follow bool, use func(*place) (T,
 }
 
 func (s *dirFS) Open(name string) (fs.File, error) {
-	return resolve(s, "open", name, true, func(at *place) (fs.File, error) {
-		if at.kind == syscall.S_IFDIR {
+	from := *s.dir
+	from.opening = from.client.uncached
+	return resolve(&dirFS{ctx: s.ctx, dir: &from}, "open", name, true, func(at *place) (fs.File, error) {
+		if at.opening = false; at.kind == syscall.S_IFDIR {
 			return &openDir{fs: s, name: name, listing: listing{at: at}}, nil
 		}
 		f := s.dir.newFile(s.ctx, name, os.O_RDONLY)

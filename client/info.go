@@ -179,8 +179,7 @@ type listing struct {
 // next returns the next entry, or nil at the end.
 func (l *listing) next(ctx context.Context) (*Info, error) {
 	if len(l.page) == 0 && !l.last {
-		request := &wire.ReadDir{Dir: l.at.ref, After: l.after, Limit: l.limit, Attrs: !l.brief}
-		reply, err := l.at.read(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: request}})
+		reply, err := l.nextPage(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -193,6 +192,21 @@ func (l *listing) next(ctx context.Context) (*Info, error) {
 	entry := l.page[0]
 	l.page, l.after = l.page[1:], entry.Name
 	return &Info{name: string(entry.Name), attr: entry.Attr, stale: l.at.stale}, nil
+}
+
+func (l *listing) nextPage(ctx context.Context) (*wire.Reply, error) {
+	walks := l.at.ahead != nil && !l.brief && !l.at.changing
+	if walks && len(l.after) == 0 {
+		if reply := l.at.ahead.take(ctx, &l.at.Dir); reply != nil {
+			return reply, nil
+		}
+	}
+	request := &wire.ReadDir{Dir: l.at.ref, After: l.after, Limit: l.limit, Attrs: !l.brief}
+	reply, err := l.at.read(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: request}})
+	if walks && err == nil {
+		l.at.ahead.note(&l.at.Dir, reply)
+	}
+	return reply, err
 }
 
 var (

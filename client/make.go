@@ -158,9 +158,13 @@ func (u *Upload) Write(p []byte) (n int, err error) {
 // copied so for any other reason: then use Write. Both files must be of one [Client].
 func (u *Upload) CopyFrom(f *File, offset, length int64) (n int64, err error) {
 	defer u.dir.describe(u.ctx, &err, "save", u.name)
+	return u.copyFrom(f, offset, length)
+}
+
+func (u *Upload) copyFrom(f *File, offset, length int64) (int64, error) {
 	f.open.RLock()
 	defer f.open.RUnlock()
-	if f.handle == nil || len(u.sums) > 0 {
+	if f.handle == nil || f.ctx.Err() != nil || len(u.sums) > 0 {
 		return 0, nil
 	}
 	return u.put.copyFrom(u.ctx, f.handle, offset, length)

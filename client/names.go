@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -120,13 +121,14 @@ type RenameOptions struct {
 // RenameWith is Rename, on conditions that are checked in the same step.
 func (d *Dir) RenameWith(ctx context.Context, oldName, newName string, o RenameOptions) (err error) {
 	defer d.describe(ctx, &err, "rename "+oldName+" to", newName)
-	from, fromName, err := d.entry(ctx, oldName)
-	if err != nil {
-		return err
-	}
+	var from *Dir
+	var fromName []byte
+	var fromErr error
+	var meanwhile sync.WaitGroup // so that both look-ups share a round trip
+	meanwhile.Go(func() { from, fromName, fromErr = d.entry(ctx, oldName) })
 	to, toName, err := d.entry(ctx, newName)
-	if err != nil {
-		return err
+	if meanwhile.Wait(); fromErr != nil || err != nil {
+		return cmp.Or(fromErr, err)
 	}
 	if namesDirectory(oldName) || namesDirectory(newName) {
 		moved, err := from.walk(ctx, string(fromName), false)

@@ -38,6 +38,8 @@ type Dir struct {
 	recoverable bool // what is removed or replaced from here goes to the safety net
 	onlyAdds    bool // a restore from here replaces nothing
 	opening     bool // a regular file that is found from here is about to be read
+
+	ahead *lookahead // nil unless listings from here are fetched ahead
 }
 
 var errNotFollowed = wire.Errorf(wire.AccessDenied, "a symbolic link is not followed here")

@@ -45,7 +45,7 @@ type PutOptions struct {
 // permissions, ACL and extended attributes, and the next generation.
 //
 // It is also the fastest way to save a file, taking one commit where Create and
-// Close take two.
+// Close take two. If r is a long [File] of the same Client, the stores copy it as for [Upload.CopyFrom].
 func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) error {
 	_, err := d.PutStat(ctx, name, r, o)
 	return err
@@ -78,6 +78,9 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if !o.Exclusive {
 		create.Replace = wire.Create_OVERWRITE
 	}
+	if r, err = takeInHand(r); err != nil {
+		return nil, err
+	}
 	begun, atHand := create.CloneVT(), isAtHand(r)
 	if atHand { // so nothing is asked about the old file, which would take longer than an upload in vain
 		begun.Replace = wire.Create_NEVER
@@ -87,6 +90,11 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 		return nil, err
 	}
 	defer u.Abort()
+	if from, ok := r.(*File); ok {
+		if err := u.copyRest(from); err != nil {
+			return nil, err
+		}
+	}
 	if err := fill(ctx, u.put, io.TeeReader(r, u.sums)); err != nil {
 		return nil, err
 	}
@@ -110,6 +118,45 @@ func isAtHand(r io.Reader) bool {
 		return r.(interface{ Len() int }).Len() <= 8<<20
 	}
 	return false
+}
+
+// takeInHand reads the whole of a small file, so that it is at hand. It returns any other reader as it is.
+func takeInHand(r io.Reader) (io.Reader, error) {
+	const most = 1 << 20
+	var info fs.FileInfo
+	var err error
+	switch f := r.(type) {
+	case fs.File:
+		info, err = f.Stat()
+	case *File:
+		info, err = f.Stat()
+	default:
+		return r, nil
+	}
+	if err != nil || !info.Mode().IsRegular() || info.Size() > most {
+		return r, nil
+	}
+	held := make([]byte, max(0, info.Size())+1)
+	for n := 0; n < len(held); {
+		more, err := r.Read(held[n:])
+		if n += more; err == io.EOF {
+			return bytes.NewReader(held[:n]), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return io.MultiReader(bytes.NewReader(held), r), nil // it is longer than it said
+}
+
+// copyRest has the stores copy as much as they can of what a file has yet to yield, and moves its offset past that.
+func (u *Upload) copyRest(from *File) error {
+	info, err := from.Stat()
+	from.cursor.Lock()
+	defer from.cursor.Unlock()
+	for n := int64(1); n > 0 && err == nil; from.offset += n {
+		n, err = u.copyFrom(from, from.offset, info.Size()-from.offset)
+	}
+	return err
 }
 
 func fill(ctx context.Context, put putter, r io.Reader) error {

@@ -3,6 +3,9 @@ package client_test
 import (
 	"io"
 	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -30,5 +33,37 @@ func testPutFromMemory(t trial) {
 			t.Errorf("%s, the file did not keep its mode: %v, %v", way, info, err)
 		}
 		t.must(t.near.Remove(t.ctx, "d/dir/target"))
+	}
+}
+
+// A small file is read first, and a long one of the grid's is copied by the stores. Either way the rest of it is saved, and used up.
+func testPutFromFiles(t trial) {
+	for _, size := range []int{0, 3000, 1<<20 + 1, 5 << 20} {
+		data, skip := make([]byte, size), int64(min(size, 7))
+		rand.NewChaCha8([32]byte{}).Read(data)
+		t.write("source", string(data))
+		name := filepath.Join(t.TempDir(), "source")
+		t.must(os.WriteFile(name, data, 0o644))
+		local, errLocal := os.Open(name)
+		onGrid, errGrid := t.near.Open(t.ctx, "source")
+		ofAnother, errAnother := t.far.Open(t.ctx, "source")
+		t.must(errLocal, errGrid, errAnother)
+		for _, from := range []io.ReadSeekCloser{local, onGrid, ofAnother} {
+			t.must(errOf(from.Seek(skip, io.SeekStart)), t.near.Put(t.ctx, "copy", from, client.PutOptions{}))
+			t.holds("copy", string(data[skip:]))
+			if at, err := from.Seek(0, io.SeekCurrent); at != int64(size) || err != nil {
+				t.Errorf("a %T of %d bytes was left at %d (%v)", from, size, at, err)
+			}
+			t.must(from.Close())
+			t.fails(t.near.Put(t.ctx, "copy", from, client.PutOptions{}), fs.ErrClosed)
+			t.holds("copy", string(data[skip:]))
+			t.must(t.near.Remove(t.ctx, "copy"))
+		}
+	}
+	status, err := os.Open("/proc/self/status") // which says that it is empty
+	t.must(err)
+	t.must(t.near.Put(t.ctx, "status", status, client.PutOptions{}), status.Close())
+	if got, err := t.far.ReadFile(t.ctx, "status"); !strings.HasPrefix(string(got), "Name:") || !strings.Contains(string(got), "\nThreads:") {
+		t.Errorf("a file that is longer than it says was saved as %q (%v)", got, err)
 	}
 }

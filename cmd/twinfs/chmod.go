@@ -94,7 +94,7 @@ func (r *rightsChange) complete(a *app, cmd *cobra.Command) *cobra.Command {
 		}
 		tally := a.newTally(cmd)
 		hide := showProgress(func() (int64, int64) { return tally.Done(), 0 })
-		err = a.eachPathOf(ctx, cmd, args[r.leading:], func(string) bool { return r.follows() }, r.recursive, func(written, name string) error {
+		err = a.changeEachPathOf(ctx, cmd, c, args[r.leading:], func(string) bool { return r.follows() }, r.recursive, func(written, name string) error {
 			top, err := c.Find(ctx, name, r.follows())
 			if err == nil {
 				err = rights.Apply(ctx, top, r.recursive && !(r.stopsAtLink && namesLink(ctx, c, written)), change, tally)

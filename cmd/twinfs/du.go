@@ -28,7 +28,7 @@ func duCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
 	byAge := cmd.Flags().Bool("by-age", false, "show bytes and files by their last use, for each project and owner")
-	return a.commandOnEachPath(cmd, followsLink, true, func(ctx context.Context, c *client.Client, name string) error {
+	show := func(ctx context.Context, c *client.Client, name string) error {
 		if *byAge {
 			report, err := a.reportAges(ctx, c, name)
 			switch {
@@ -51,7 +51,10 @@ func duCommand(a *app) *cobra.Command {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), human.Printable(name))
 		}
 		return cmp.Or(err, leftOut(u.Unreadable))
-	})
+	}
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return a.eachPathOf(ctx, cmd, args, followsLink, true, func(_, name string) error { return show(ctx, c, name) })
+	}), a.agentOfPaths)
 }
 
 func leftOut(unreadable int64) error {

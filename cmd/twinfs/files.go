@@ -124,24 +124,6 @@ func hasPath(err error) bool {
 	return has
 }
 
-// eachPath goes on past a failure that concerns one path, as the system's commands do, and fails in the end.
-func eachPath(cmd *cobra.Command, written []string, do func(name string) error) (failure error) {
-	for _, arg := range written {
-		err := do(gridPath(arg))
-		if err == nil {
-			continue
-		}
-		if failure != nil {
-			cmd.PrintErrf("%s: %s\n", cmd.CommandPath(), oneLine(failure))
-		}
-		general := []error{client.ErrUnknownOutcome, client.ErrReadOnly, client.ErrUnreachable, client.ErrStale, wire.Unauthorized}
-		if failure = err; cmd.Context().Err() != nil || slices.ContainsFunc(general, func(kind error) bool { return errors.Is(err, kind) }) {
-			break
-		}
-	}
-	return failure
-}
-
 // remedies is in order: the first that matches is given.
 var remedies = []struct {
 	err  error

@@ -187,6 +187,11 @@ func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, de
 	if err != nil {
 		return err
 	}
+	if depth == 0 {
+		var stop func()
+		dir, stop = dir.ListingAhead(ctx, f.maxDepth)
+		defer stop()
+	}
 	for child, err := range dir.ReadDir(ctx, ".") {
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
@@ -54,9 +56,14 @@ func lsCommand(a *app) *cobra.Command {
 		l.printer = a.newPrinter(ctx, cmd, c, l.format)
 		defer l.names.close()
 		l.headings = (len(args) > 1 || l.recursive) && !l.json
-		for i, arg := range args {
+		for i, found := range parallel.Ordered(len(args), pathsAtOnce, func(i int) listable {
+			if refusals[i] != nil {
+				return listable{}
+			}
+			return l.find(ctx, gridPath(args[i]))
+		}) {
 			if l.note(refusals[i]); refusals[i] == nil {
-				l.note(a.withShownPath(l.list(ctx, gridPath(arg))))
+				l.note(a.withShownPath(l.list(ctx, gridPath(args[i]), found)))
 			}
 		}
 		return l.finish()
@@ -72,21 +79,35 @@ type lister struct {
 	headings                bool
 }
 
-// list shows a directory's entries, or anything else by itself.
-func (l *lister) list(ctx context.Context, name string) error {
+// A listable is a directory whose entries are to be shown, or else a file that is shown by itself.
+type listable struct {
+	dir  *client.Dir
+	info *client.Info
+	err  error
+}
+
+func (l *lister) find(ctx context.Context, name string) (found listable) {
 	if !l.itself {
-		dir, err := openDir(ctx, l.client, name)
-		if err == nil {
-			return l.listDir(ctx, dir, name)
-		} else if !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if found.dir, found.err = openDir(ctx, l.client, name); !errors.Is(found.err, syscall.ENOTDIR) && !errors.Is(found.err, fs.ErrNotExist) {
+			return found
 		}
 	}
-	info, err := l.client.Lstat(ctx, name)
-	if err != nil {
-		return err
+	found.info, found.err = l.client.Lstat(ctx, name)
+	return found
+}
+
+func (l *lister) list(ctx context.Context, name string, found listable) error {
+	switch {
+	case found.err != nil:
+		return found.err
+	case found.dir == nil:
+		return l.print(ctx, name, l.shown(name), found.info)
+	case !l.recursive || !l.byName():
+		return l.listDir(ctx, found.dir, name)
 	}
-	return l.print(ctx, name, l.shown(name), info)
+	dir, stop := found.dir.ListingAhead(ctx, math.MaxInt)
+	defer stop()
+	return l.listDir(ctx, dir, name)
 }
 
 func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) error {
@@ -121,9 +142,11 @@ func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) erro
 	return nil
 }
 
+func (l *lister) byName() bool { return !l.byTime && !l.bySize && !l.reverse }
+
 // sorted puts entries, which come in order of name, in the order that was asked for.
 func (l *lister) sorted(entries iter.Seq2[*client.Info, error]) iter.Seq2[*client.Info, error] {
-	if !l.byTime && !l.bySize && !l.reverse {
+	if l.byName() {
 		return entries
 	}
 	return func(yield func(*client.Info, error) bool) {

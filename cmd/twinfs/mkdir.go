@@ -24,6 +24,6 @@ func mkdirCommand(a *app) *cobra.Command {
 		if *parents {
 			mkdir = c.MkdirAll
 		}
-		return eachPath(cmd, args, func(name string) error { return mkdir(ctx, name, fs.ModePerm) })
+		return eachPath(cmd, len(args), func(i int) error { return mkdir(ctx, gridPath(args[i]), fs.ModePerm) })
 	})
 }

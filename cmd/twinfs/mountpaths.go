@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/history"
@@ -52,26 +53,31 @@ func (a *app) agentOfPaths(ctx context.Context, written []string) (*agent.Client
 	return a.agentAt(ctx, written)
 }
 
-// commandOnEachPath is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's, as by eachPath.
-func (a *app) commandOnEachPath(cmd *cobra.Command, last linkRule, walks bool, run func(ctx context.Context, c *client.Client, name string) error) *cobra.Command {
-	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return a.eachPathOf(ctx, cmd, args, last, walks, func(_, name string) error { return run(ctx, c, name) })
-	}), a.agentOfPaths)
-}
-
 // eachPathOf is eachPath, for the paths that gridPaths returns.
 func (a *app) eachPathOf(ctx context.Context, cmd *cobra.Command, written []string, last linkRule, walks bool, run func(written, name string) error) error {
 	meant, refusals, err := a.gridPaths(ctx, written, last, walks)
 	if err != nil {
 		return err
 	}
-	return eachPath(cmd, meant, func(name string) error {
-		arg, refusal := written[0], refusals[0]
-		if written, refusals = written[1:], refusals[1:]; refusal != nil {
-			return refusal
+	return eachPath(cmd, len(meant), unlessRefused(written, meant, refusals, run))
+}
+
+// changeEachPathOf is changeEach, likewise.
+func (a *app) changeEachPathOf(ctx context.Context, cmd *cobra.Command, c *client.Client, written []string, last linkRule, walks bool, run func(written, name string) error) error {
+	meant, refusals, err := a.gridPaths(ctx, written, last, walks)
+	if err != nil {
+		return err
+	}
+	return changeEach(ctx, cmd, c, meant, walks, unlessRefused(written, meant, refusals, run))
+}
+
+func unlessRefused(written, meant []string, refusals []error, run func(written, name string) error) func(int) error {
+	return func(i int) error {
+		if refusals[i] != nil {
+			return refusals[i]
 		}
-		return run(arg, name)
-	})
+		return run(written[i], gridPath(meant[i]))
+	}
 }
 
 // gridPaths returns the grid's paths for those that a user wrote. To a mount's user, a path without twinfs: is a local one.
@@ -82,20 +88,19 @@ func (a *app) gridPaths(ctx context.Context, written []string, last linkRule, wa
 	if through == nil {
 		return written, refusals, a.checkGridPaths(ctx, written)
 	}
-	for i, name := range written {
-		if name == "" || onGrid(name) {
+	meant = slices.Clone(written)
+	err = parallel.FirstError(len(written), kernelCallsAtOnce, func(i int) (err error) {
+		if name := written[i]; name == "" || onGrid(name) {
 			err = checkPath(name)
-		} else if name, err = gridPathThrough(through, name, last); err == nil && walks {
-			err = checkNothingMounted(through, name)
+		} else if meant[i], err = gridPathThrough(through, name, last); err == nil && walks {
+			err = checkNothingMounted(through, meant[i])
 		}
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ELOOP) || errors.Is(err, agent.ErrOffMount) {
-			refusals[i] = err
-		} else if err != nil {
-			return nil, nil, err
+			refusals[i], err = err, nil
 		}
-		meant = append(meant, name)
-	}
-	return meant, refusals, nil
+		return err
+	})
+	return meant, refusals, err
 }
 
 // gridPathThrough returns twinfs:PATH for a local path, which must lead to the agent's mount. A final "/" or "/." is kept.
@@ -184,30 +189,30 @@ func (a *app) agentOfCopy(ctx context.Context, args []string) (*agent.Client, er
 // bypassKernel rewrites a copy's paths on the agent's mount as the grid's, where that is sure to mean the same. The rest are left to
 // the kernel: the past, a tree with a mount in it, and a source whose last name on the grid is not the one that the user wrote.
 func bypassKernel(ctx context.Context, c *client.Client, args []string) ([]string, error) {
-	through := agent.From(ctx)
-	args = slices.Clone(args)
-	for i, local := range args {
+	through, meant := agent.From(ctx), slices.Clone(args)
+	return meant, parallel.FirstError(len(args), kernelCallsAtOnce, func(i int) error {
+		local := args[i]
 		if through == nil || local == "-" || onGrid(local) {
-			continue
+			return nil
 		}
 		anyName := i == len(args)-1 || args[len(args)-1] == "-"
 		if anyName || !isSymlink(local) {
 			name, err := gridPathThrough(through, local, followsLink)
 			if errors.Is(err, fs.ErrPermission) {
-				return nil, err
+				return err
 			}
 			if err == nil && (anyName || path.Base(name) == path.Base(local)) &&
 				!slices.Contains(strings.Split(name, "/"), history.DirName) && checkNothingMounted(through, name) == nil {
-				args[i] = name
-				continue
+				meant[i] = name
+				return nil
 			}
 		}
 		// A link that leads off the mount may itself be stale.
 		if m, _, found := agent.Locate(local); found && m.Device == through.Mount.Device {
 			if _, err := c.Stat(ctx, "/"); err != nil && !errors.Is(err, fs.ErrPermission) {
-				return nil, err
+				return err
 			}
 		}
-	}
-	return args, nil
+		return nil
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
@@ -62,16 +63,15 @@ func (a *app) pathsOfMove(ctx context.Context, args []string) (sources []string,
 	if err = cmp.Or(err, cmp.Or(refusals...)); err != nil {
 		return nil, "", err
 	}
-	for i, source := range sources {
-		if through := agent.From(ctx); through != nil && !onGrid(args[i]) {
-			if path.Clean(gridPath(source)) == through.GridPath(".") {
-				return nil, "", fmt.Errorf("%s is the top of the mount; name what is in it", args[i])
-			} else if err := checkLocalTarget(args[i], args[last]); err != nil {
-				return nil, "", err
-			}
+	return sources, gridPath(dests[0]), parallel.FirstError(len(sources), kernelCallsAtOnce, func(i int) error {
+		switch through := agent.From(ctx); {
+		case through == nil || onGrid(args[i]):
+			return nil
+		case path.Clean(gridPath(sources[i])) == through.GridPath("."):
+			return fmt.Errorf("%s is the top of the mount; name what is in it", args[i])
 		}
-	}
-	return sources, gridPath(dests[0]), nil
+		return checkLocalTarget(args[i], args[last])
+	})
 }
 
 // checkLocalTarget refuses what only the kernel can see: a link that leads by a local path to the file that it would replace,
@@ -115,14 +115,18 @@ func planMoveInto(ctx context.Context, cmd *cobra.Command, c *client.Client, sou
 		if other, ok := taken[target(source)]; ok {
 			return nil, fmt.Errorf("%s and %s would both become %s; move them one at a time, to different names", other, source, target(source))
 		}
-		if err := checkDistinct(ctx, c, gridPath(source), target(source)); err != nil {
-			return nil, err
-		}
 		taken[target(source)] = source
 	}
-	return func() error {
-		return eachPath(cmd, sources, func(source string) error { return c.Rename(ctx, source, target(source)) })
-	}, nil
+	names := slices.Clone(sources)
+	for i, source := range sources {
+		below, inside := strings.CutPrefix(path.Clean(gridPath(source)), strings.TrimRight(dir, "/")+"/")
+		if top, _, _ := strings.Cut(below, "/"); inside && taken[target(top)] != "" { // another source is to take the place of a directory above it
+			names[i] = ""
+		}
+	}
+	move := func(i int) error { return c.Rename(ctx, gridPath(sources[i]), target(sources[i])) }
+	return func() error { return changeEach(ctx, cmd, c, names, false, move) },
+		parallel.FirstError(len(sources), pathsAtOnce, func(i int) error { return checkDistinct(ctx, c, gridPath(sources[i]), target(sources[i])) })
 }
 
 // checkDistinct refuses to move a file onto itself, which would do nothing, and a symbolic

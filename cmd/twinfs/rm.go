@@ -28,7 +28,7 @@ func rmCommand(a *app) *cobra.Command {
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
-	return a.commandOnEachPath(cmd, takesLink, true, func(ctx context.Context, c *client.Client, name string) error {
+	remove := func(ctx context.Context, c *client.Client, name string) error {
 		info, err := c.Lstat(ctx, name)
 		switch {
 		case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
@@ -37,7 +37,6 @@ func rmCommand(a *app) *cobra.Command {
 		case a.shownOn != nil && path.Clean(name) == a.shownOn.GridPath("."):
 			err = fmt.Errorf("%s is the top of the mount; name what is in it", a.shown(name))
 		case *recursive:
-			defer showWalk(c)()
 			err = c.RemoveAll(ctx, name)
 		case info.IsDir():
 			err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", a.shown(name))
@@ -45,7 +44,13 @@ func rmCommand(a *app) *cobra.Command {
 			err = c.Remove(ctx, name)
 		}
 		return err
-	})
+	}
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if *recursive {
+			defer showWalk(c)()
+		}
+		return a.changeEachPathOf(ctx, cmd, c, args, takesLink, true, func(_, name string) error { return remove(ctx, c, name) })
+	}), a.agentOfPaths)
 }
 
 // refuseLinksAsDirs refuses "link/" on a mount, which a shell's completion writes, and which would remove the link's target.

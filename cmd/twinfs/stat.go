@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 )
 
 func init() { register(groupFiles, statCommand) }
@@ -25,31 +26,51 @@ func statCommand(a *app) *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	show := func(ctx context.Context, c *client.Client, names *ownerNames, name string) error {
+	look := func(ctx context.Context, c *client.Client, name string) (found statted) {
 		stat := c.Lstat
 		if *follow {
 			stat = c.Stat
 		}
-		info, err := stat(ctx, name)
+		if found.info, found.err = stat(ctx, name); found.err == nil {
+			found.fileDescription, found.err = describeFile(ctx, c, name, found.info)
+		}
+		return found
+	}
+	show := func(names *ownerNames, found statted) error {
+		if found.err != nil {
+			return found.err
+		}
+		found.nameOwners(names, found.info)
+		if found.Path = a.shown(found.Path); *asJSON {
+			return writeJSON(cmd.OutOrStdout(), found.fileDescription)
+		}
+		return found.writeFields(cmd.OutOrStdout())
+	}
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		meant, refusals, err := a.gridPaths(ctx, args, func(string) bool { return *follow }, false)
 		if err != nil {
 			return err
 		}
-		d, err := describeFile(ctx, c, name, info)
-		d.nameOwners(names, info)
-		switch d.Path = a.shown(d.Path); {
-		case err != nil:
-		case *asJSON:
-			err = writeJSON(cmd.OutOrStdout(), d)
-		default:
-			err = d.writeFields(cmd.OutOrStdout())
-		}
-		return err
-	}
-	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		names := a.ownerNames(ctx)
+		names, failed := a.ownerNames(ctx), failures{cmd: cmd}
 		defer names.close()
-		return a.eachPathOf(ctx, cmd, args, func(string) bool { return *follow }, false, func(_, name string) error { return show(ctx, c, names, name) })
+		for _, found := range parallel.Ordered(len(meant), pathsAtOnce, func(i int) statted {
+			if refusals[i] != nil {
+				return statted{err: refusals[i]}
+			}
+			return look(ctx, c, gridPath(meant[i]))
+		}) {
+			if failed.note(show(names, found)); failed.ended.Load() {
+				break
+			}
+		}
+		return failed.last
 	}), a.agentOfPaths)
+}
+
+type statted struct {
+	fileDescription
+	info *client.Info
+	err  error
 }
 
 func (d fileDescription) writeFields(w io.Writer) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
@@ -54,15 +56,20 @@ Paths are the grid's, or those on a mount, whose users need no credential.`,
 		m.lines = make(chan chan sumLine, sumsAhead)
 		go func() {
 			defer close(m.lines)
-			for i, start := range starts {
-				if m.fail(refusals[i]); refusals[i] != nil {
+			for i, found := range parallel.Ordered(len(starts), sumsAhead, func(i int) (found statted) {
+				if found.err = refusals[i]; found.err == nil {
+					found.info, found.err = c.Stat(ctx, gridPath(starts[i]))
+				}
+				return found
+			}) {
+				if m.fail(found.err); found.err != nil {
 					continue
 				}
 				label := written[i]
 				if agent.From(ctx) == nil || onGrid(label) {
 					label = a.shown(gridPath(label))
 				}
-				m.fail(m.addStart(ctx, c, gridPath(start), label, *relative))
+				m.fail(m.addStart(ctx, c, gridPath(starts[i]), found.info, label, *relative))
 			}
 		}()
 		for next := range m.lines {
@@ -122,11 +129,8 @@ func (m *manifest) fail(err error) {
 	}
 }
 
-func (m *manifest) addStart(ctx context.Context, c *client.Client, name, label string, relative bool) error {
-	info, err := c.Stat(ctx, name)
+func (m *manifest) addStart(ctx context.Context, c *client.Client, name string, info *client.Info, label string, relative bool) error {
 	switch {
-	case err != nil:
-		return err
 	case !info.IsDir():
 		if relative {
 			label = "./" + info.Name()
@@ -142,6 +146,8 @@ func (m *manifest) addStart(ctx context.Context, c *client.Client, name, label s
 	if err != nil {
 		return err
 	}
+	dir, stop := dir.ListingAhead(ctx, math.MaxInt)
+	defer stop()
 	return m.addTree(ctx, dir, strings.TrimRight(label, "/"))
 }
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/twinfs/twinfs/client"
@@ -22,16 +23,20 @@ var ErrEmptyPath = errors.New("a path is empty; write " + Scheme + "/ if you mea
 type locator struct {
 	grid    *client.Client
 	local   localSide
-	parents map[string]dir
+
+	mu      sync.Mutex
+	parents map[string]func() (dir, error) // each opens its directory once
 }
 
 func newLocator(grid *client.Client, local localSide) *locator {
-	return &locator{grid, local, map[string]dir{}}
+	return &locator{grid: grid, local: local, parents: map[string]func() (dir, error){}}
 }
 
 func (l *locator) close() {
-	for _, d := range l.parents {
-		d.close()
+	for _, opened := range l.parents {
+		if d, err := opened(); err == nil {
+			d.close()
+		}
 	}
 }
 
@@ -96,12 +101,15 @@ func (l *locator) find(ctx context.Context, s side, p string) (e entry, err erro
 	if _, ok := s.(gridSide); ok {
 		key = "\x00" + parent // which no local path can be
 	}
-	d, ok := l.parents[key]
-	if !ok {
-		if d, err = s.openDir(ctx, parent); err != nil {
-			return entry{}, err
-		}
-		l.parents[key] = d
+	l.mu.Lock()
+	if l.parents[key] == nil {
+		l.parents[key] = sync.OnceValues(func() (dir, error) { return s.openDir(ctx, parent) })
+	}
+	open := l.parents[key]
+	l.mu.Unlock()
+	d, err := open()
+	if err != nil {
+		return entry{}, err
 	}
 	e = entry{dir: d, name: name}
 	if _, ok := s.(gridSide); ok {

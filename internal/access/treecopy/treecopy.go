@@ -177,35 +177,54 @@ func (j *Job) Copy(ctx context.Context, sources []string, dest string) error {
 		if err != nil {
 			return nil, err
 		}
+		found := make([]*pair, len(sources))
+		err = parallel.FirstError(len(sources), pathsAtOnce, func(i int) (err error) {
+			found[i], err = j.pairFor(ctx, l, sources[i], into, dest, len(sources) == 1)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 		taken := map[string]string{}
-		for _, source := range sources {
-			from, err := l.source(ctx, source, !j.Archive)
-			if err != nil {
-				return nil, err
-			}
-			to, name := into, path.Base(strings.TrimPrefix(from.path, Scheme))
-			named := name != "." && name != ".." && name != "/"
-			switch {
-			case named && j.excluded.match(name, from.info) && len(sources) > 1:
+		for i, p := range found {
+			if p == nil {
 				continue
-			case !into.isDir() && (len(sources) > 1 || strings.HasSuffix(dest, "/") && !from.isDir()):
-				return nil, fmt.Errorf("%s is not a directory; make it first", dest)
-			case !into.isDir(), !named, len(sources) == 1 && j.isUnfinishedCopy(ctx, from, into):
-			default:
-				if to, err = l.dest(ctx, strings.TrimRight(dest, "/")+"/"+name, false); err != nil {
-					return nil, err
-				}
+			} else if other, ok := taken[p.to.path]; ok {
+				return nil, fmt.Errorf("%s and %s would both become %s; copy them one at a time", other, sources[i], p.to.path)
 			}
-			if other, ok := taken[to.path]; ok {
-				return nil, fmt.Errorf("%s and %s would both become %s; copy them one at a time", other, source, to.path)
-			}
-			taken[to.path], pairs = source, append(pairs, pair{from, to})
+			taken[p.to.path], pairs = sources[i], append(pairs, *p)
 		}
 		return pairs, nil
 	})
 }
 
+// pathsAtOnce is how many of the paths that a user has named are examined together.
+const pathsAtOnce = 64
+
+// pairFor finds one of Copy's sources and where it goes, or returns nil if it is excluded. Into is what dest names.
+func (j *Job) pairFor(ctx context.Context, l *locator, source string, into entry, dest string, only bool) (*pair, error) {
+	from, err := l.source(ctx, source, !j.Archive)
+	if err != nil {
+		return nil, err
+	}
+	name := path.Base(strings.TrimPrefix(from.path, Scheme))
+	named := name != "." && name != ".." && name != "/"
+	switch {
+	case named && j.excluded.match(name, from.info) && !only:
+		return nil, nil
+	case !into.isDir() && (!only || strings.HasSuffix(dest, "/") && !from.isDir()):
+		return nil, fmt.Errorf("%s is not a directory; make it first", dest)
+	case !into.isDir(), !named, only && j.isUnfinishedCopy(ctx, from, into):
+		return &pair{from, into}, nil
+	}
+	to, err := l.dest(ctx, strings.TrimRight(dest, "/")+"/"+name, false)
+	return &pair{from, to}, err
+}
+
 func (j *Job) isUnfinishedCopy(ctx context.Context, from, to entry) bool {
+	if !from.isDir() {
+		return false
+	}
 	source, err := from.dir.find(ctx, from.name)
 	if err != nil {
 		return false
@@ -217,7 +236,7 @@ func (j *Job) isUnfinishedCopy(ctx context.Context, from, to entry) bool {
 	}
 	defer f.close()
 	defer d.close()
-	return from.isDir() && d.hasMark(ctx, j.markOf(source))
+	return d.hasMark(ctx, j.markOf(source))
 }
 
 // run checks every source before it changes anything.
@@ -231,10 +250,8 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 	if err != nil {
 		return err
 	}
-	for _, p := range pairs {
-		if err := j.check(ctx, p.from, p.to); err != nil {
-			return err
-		}
+	if err := parallel.FirstError(len(pairs), pathsAtOnce, func(i int) error { return j.check(ctx, pairs[i].from, pairs[i].to) }); err != nil {
+		return err
 	}
 	crosses := func(p pair) bool { return p.from.onGrid() != p.to.onGrid() }
 	if j.owners = j.grid; j.Archive && !j.NumericIDs && slices.ContainsFunc(pairs, crosses) {

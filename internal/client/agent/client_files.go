@@ -117,7 +117,14 @@ type Reading struct {
 
 	mu      sync.Mutex // for one question at a time
 	answers frameReader
+	asked   []stretch // the reads whose answers have yet to be taken, in order
+	readTo  int64     // where the last read ended
 }
+
+type stretch struct{ offset, length int64 }
+
+// readsAhead keeps the mount at work while a command that reads in order deals with the last answer.
+const readsAhead = 4
 
 // Open opens a regular file for reading, until Discard or the end of ctx. Stale says that the look-up which found it possibly was.
 func (c *Client) Open(ctx context.Context, file *wire.Ref, stale bool) (*Reading, error) {
@@ -170,19 +177,54 @@ func (r *Reading) nextReply() (*wire.Reply, error) {
 	return reply, reply.Failure.Err()
 }
 
-func (r *Reading) ask(kind frameKind, numbers ...int64) (*wire.Reply, error) {
+func (r *Reading) send(kind frameKind, numbers ...int64) {
 	_, _ = r.asks.Write(appendFrame(nil, kind, encodeNumbers(numbers...))) // if that fails, no reply comes
+}
+
+func (r *Reading) ask(kind frameKind, numbers ...int64) (*wire.Reply, error) {
+	r.dropAsked()
+	r.send(kind, numbers...)
 	return r.nextReply()
+}
+
+func (r *Reading) askToRead(s stretch) {
+	r.send(readFrame, s.offset, s.length)
+	r.asked = append(r.asked, s)
+}
+
+// nextRead takes the answer to the first of the reads that were asked for.
+func (r *Reading) nextRead() ([]byte, error) {
+	r.asked = r.asked[1:]
+	if _, err := r.nextReply(); err != nil {
+		return nil, err
+	}
+	return r.next(dataFrame)
+}
+
+// dropAsked discards the answers to reads that nobody has come for.
+func (r *Reading) dropAsked() {
+	for len(r.asked) > 0 {
+		_, _ = r.nextRead() // a failure of the stream shows again
+	}
 }
 
 // ReadAt is short only at the end of the file.
 func (r *Reading) ReadAt(ctx context.Context, p []byte, offset int64) (n int, err error) {
 	defer r.begin(ctx)()
 	for part := range slices.Chunk(p, maxPayload) {
-		if _, err := r.ask(readFrame, offset+int64(n), int64(len(part))); err != nil {
-			return n, err
+		s := stretch{offset + int64(n), int64(len(part))}
+		if len(r.asked) == 0 || r.asked[0] != s {
+			r.dropAsked()
+			r.askToRead(s)
 		}
-		data, err := r.next(dataFrame)
+		for inOrder := s.offset > 0 && s.offset == r.readTo && len(p) <= maxPayload; inOrder && len(r.asked) <= readsAhead; {
+			next := r.asked[len(r.asked)-1].offset + s.length
+			if inOrder = next+s.length <= int64(r.Attr().GetSize()); inOrder {
+				r.askToRead(stretch{next, s.length})
+			}
+		}
+		data, err := r.nextRead()
+		r.readTo = s.offset + int64(len(data))
 		if n += copy(part, data); err != nil || len(data) < len(part) {
 			return n, err
 		}

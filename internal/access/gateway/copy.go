@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	copiesAtOnce = 8
+	copiesAtOnce = 64 // each has a buffer of 128 KiB, and a user may copy userTrees trees
 	maxCopyDepth = 64
 	copyAttempts = 8
 )

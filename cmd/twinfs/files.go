@@ -64,12 +64,22 @@ func (a *app) checkGridPaths(ctx context.Context, paths []string) error {
 
 // commandOnGrid is fileCommand, for a command whose arguments are all the grid's paths.
 func (a *app) commandOnGrid(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	withClient := a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := a.checkGridPaths(ctx, args); err != nil {
 			return err
 		}
 		return run(ctx, c, args)
-	})
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := withClient(cmd, args)
+		if !errors.Is(err, errNoGrid) || onGrid(args[0]) {
+			return err
+		} else if _, _, onMount := agent.Locate(args[0]); onMount {
+			return fmt.Errorf("this command needs a credential of your own, and %s is on a mount; use the system's %s", args[0], cmd.Name())
+		}
+		return err
+	}
+	return cmd
 }
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {

@@ -45,6 +45,9 @@ For a mount's user, they are whole paths on that mount.
 	var f finder
 	cmd.Flags().BoolVar(&f.json, "json", false, "print each file as a line of JSON")
 	cmd.Flags().SetInterspersed(false) // -name is not the flags -n, -a, -m and -e
+	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; name a path, such as . or /, before any test, or see `%s --help`", err, cmd.CommandPath())
+	})
 	var starts []string
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		end := slices.IndexFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "-") || arg == "!" || arg == "(" })

@@ -160,7 +160,7 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		p.references = append(p.references, than)
 		return func(_ string, info *client.Info) bool { return timeOf(info).After(than.modified) }, nil
 	case "links":
-		return numberTest(operand(), func(info *client.Info) int64 { return int64(info.Links()) })
+		return numberTest(operand(), "a count such as +1", func(info *client.Info) int64 { return int64(info.Links()) })
 	case "inum":
 		inode, err := strconv.ParseUint(operand(), 10, 64)
 		return func(_ string, info *client.Info) bool { return info.ShownInode() == inode }, err
@@ -174,6 +174,8 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		p.maxDepth, err = parseCount(operand())
 	case "print", "print0", "ls":
 		return p.action(name)
+	case "delete", "exec":
+		err = errors.New("find changes nothing and runs nothing; give -print0, and pipe that to a command such as `xargs -0 twinfs rm`")
 	default:
 		err = errNoSuchTest
 	}
@@ -217,8 +219,8 @@ func pathTest(pattern string) (fileTest, error) {
 	return globTest(hide(pattern), hide)
 }
 
-// numberTest compares a file's measure with N, +N or -N.
-func numberTest(text string, measure func(*client.Info) int64) (fileTest, error) {
+// numberTest compares a file's measure with N, +N or -N. Form says what to write.
+func numberTest(text, form string, measure func(*client.Info) int64) (fileTest, error) {
 	want := 0
 	if more, ok := strings.CutPrefix(text, "+"); ok {
 		text, want = more, 1
@@ -226,11 +228,17 @@ func numberTest(text string, measure func(*client.Info) int64) (fileTest, error)
 		text, want = less, -1
 	}
 	n, err := parseCount(text)
+	if err != nil {
+		err = fmt.Errorf("%w; write %s", err, form)
+	}
 	return func(_ string, info *client.Info) bool { return cmp.Compare(measure(info), int64(n)) == want }, err
 }
 
 // permTest takes a mode as chmod does. After a dash a file must have all its bits, and after a slash any.
 func permTest(text string) (fileTest, error) {
+	if len(text) > 1 && text[0] == '+' && strings.Trim(text[1:], "01234567") == "" { // old finds took it for a slash, and GNU's refuses it
+		return nil, fmt.Errorf("write /%s for any of those bits, or -%[1]s for all of them", text[1:])
+	}
 	text, all := strings.CutPrefix(text, "-")
 	text, some := strings.CutPrefix(text, "/")
 	mode, err := rights.ParseMode(text, 0)
@@ -255,7 +263,7 @@ func sizeTest(text string) (fileTest, error) {
 			break
 		}
 	}
-	return numberTest(text, func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
+	return numberTest(text, "a size such as +100M, in c, k, M, G or T", func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
 }
 
 func (p *findParser) timeTestedBy(test string) func(*client.Info) time.Time {
@@ -272,7 +280,7 @@ func (p *findParser) timeTestedBy(test string) func(*client.Info) time.Time {
 // daysTest rounds an age down, as find does.
 func daysTest(text string, timeOf func(*client.Info) time.Time) (fileTest, error) {
 	now := time.Now()
-	return numberTest(text, func(info *client.Info) int64 { return int64(math.Floor(now.Sub(timeOf(info)).Hours() / 24)) })
+	return numberTest(text, "days with no unit, such as +30", func(info *client.Info) int64 { return int64(math.Floor(now.Sub(timeOf(info)).Hours() / 24)) })
 }
 
 // minutesTest rounds an age up, as GNU find does, except that -N is any age under N minutes.
@@ -281,7 +289,7 @@ func minutesTest(text string, timeOf func(*client.Info) time.Time) (fileTest, er
 	if strings.HasPrefix(text, "-") {
 		round = math.Floor
 	}
-	return numberTest(text, func(info *client.Info) int64 { return int64(round(now.Sub(timeOf(info)).Minutes())) })
+	return numberTest(text, "minutes with no unit, such as -90", func(info *client.Info) int64 { return int64(round(now.Sub(timeOf(info)).Minutes())) })
 }
 
 // ownerTest takes a name or a number.

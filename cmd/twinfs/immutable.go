@@ -29,15 +29,12 @@ func immutableCommand(a *app) *cobra.Command {
 	}
 	keep := off.Flags().String("keep", "7d", "how long running programs can use the tree as it was, up to 30d; it also shortens that of earlier thaws")
 	a.commandOnTree(off, true, func(ctx context.Context, c *client.Client, dir string) error {
-		switch {
-		case !off.Flags().Changed("keep"):
+		if !off.Flags().Changed("keep") {
 			return c.Thaw(ctx, dir)
-		case *keep == "0":
-			return c.ThawKeeping(ctx, dir, 0)
 		}
-		lasts, err := parseAge("keep", *keep)
+		lasts, err := human.ParseDuration(*keep)
 		if err != nil {
-			return err
+			return fmt.Errorf("--keep cannot be %q: %w", *keep, err)
 		}
 		return c.ThawKeeping(ctx, dir, lasts)
 	})

@@ -52,9 +52,9 @@ or take --write. --remove leaves the rights that NAME had before, or has by anot
 		Args: argCount(1, 1),
 	}
 	s, flags := &sharer{app: a, cmd: cmd}, cmd.Flags()
-	flags.StringVar(&s.with, "with", "", "share it with this `NAME`")
+	flags.Var((*oneName)(&s.with), "with", "share it with this `NAME`")
 	flags.BoolVar(&s.write, "write", false, "let NAME make, change and remove files too")
-	flags.StringVar(&s.remove, "remove", "", "end the share with this `NAME`")
+	flags.Var((*oneName)(&s.remove), "remove", "end the share with this `NAME`")
 	flags.BoolVar(&s.list, "list", false, "show the shares that cover DIR")
 	recursiveFlag(cmd, &s.recursive, "with --list, show those below DIR too")
 	flags.BoolVar(&s.json, "json", false, "print the outcome, or each share, as a line of JSON")
@@ -81,6 +81,20 @@ or take --write. --remove leaves the rights that NAME had before, or has by anot
 		})
 		return unlessSomeFailed(err, s.tally)
 	}), a.agentOfPaths)
+}
+
+// oneName is a flag that refuses a second name. Were the last to count, a user would think that the others had been let in, or shut out.
+type oneName string
+
+func (n *oneName) String() string { return string(*n) }
+func (n *oneName) Type() string   { return "string" }
+
+func (n *oneName) Set(name string) error {
+	if *n != "" || strings.Contains(name, ",") {
+		return errors.New("give one name, and run the command again for each of the others")
+	}
+	*n = oneName(name)
+	return nil
 }
 
 // party returns whom a name means, and the groups by which they may pass a directory.

@@ -53,7 +53,9 @@ longer, or to finish one that was interrupted. Each user may pin only so much.`,
 		tops := make([]string, len(args))
 		for i, arg := range args {
 			var err error
-			if tops[i], err = filepath.EvalSymlinks(arg); err != nil {
+			if onGrid(arg) {
+				return fmt.Errorf("%s names no mount whose cache to warm; write its path on a mount, or give --centre", human.Printable(arg))
+			} else if tops[i], err = filepath.EvalSymlinks(arg); err != nil {
 				return err
 			}
 			if _, _, found := agent.Locate(arg); !found {

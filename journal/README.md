@@ -411,3 +411,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [602. The gate, and what is left before 0.5.0](602-the-gate-and-what-is-left.md).
 - [700. Loose ends before the release](700-loose-ends-before-the-release.md). The queue of locks is simulated, and five fixes have a second reading.
 - [731. No directory is lent where the kernel can sleep](731-no-loans-where-the-kernel-can-sleep.md). `--kernel-cache` gives no old name after a suspension, and so does nothing on most kernels.
+- [740. Each feature through each way in](740-each-way-in.md). The worst gaps were commands with many paths, and walks.
+- [741. Walks, and many paths](741-walks-and-many-paths.md). Commands take their arguments at once, and list ahead.

@@ -21,8 +21,8 @@ var ErrEmptyPath = errors.New("a path is empty; write " + Scheme + "/ if you mea
 
 // A locator finds paths as the user wrote them. The entries are good until it is closed.
 type locator struct {
-	grid    *client.Client
-	local   localSide
+	grid  *client.Client
+	local localSide
 
 	mu      sync.Mutex
 	parents map[string]func() (dir, error) // each opens its directory once

@@ -40,7 +40,7 @@ func testPutFromMemory(t trial) {
 func testPutFromFiles(t trial) {
 	for _, size := range []int{0, 3000, 1<<20 + 1, 5 << 20} {
 		data, skip := make([]byte, size), int64(min(size, 7))
-		rand.NewChaCha8([32]byte{}).Read(data)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		t.write("source", string(data))
 		name := filepath.Join(t.TempDir(), "source")
 		t.must(os.WriteFile(name, data, 0o644))

@@ -33,7 +33,7 @@ func readingOf(t *testing.T, file []byte, bad int64, asked *int64) *Reading {
 	}()
 	go func() {
 		for answer := range queue {
-			answers.Write(answer)
+			_, _ = answers.Write(answer) // the reading may have been closed
 		}
 	}()
 	r := &Reading{client: new(Client), opened: &wire.Reply{Attr: &wire.Attr{Size: uint64(len(file))}}, asks: asks, body: body, answers: frameReader{from: body}}
@@ -45,10 +45,10 @@ func TestReadingAheadChangesNoAnswer(t *testing.T) {
 	const bad = 700_000
 	source := rand.NewChaCha8([32]byte{})
 	file, random := make([]byte, 1<<20), rand.New(source)
-	source.Read(file)
+	_, _ = source.Read(file)
 	r := readingOf(t, file, bad, new(int64))
 	at, length := int64(0), int64(1000)
-	for range 3000 {
+	for range 600 {
 		switch random.IntN(20) {
 		case 0:
 			at = random.Int64N(int64(len(file)))

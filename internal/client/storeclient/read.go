@@ -228,10 +228,11 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		health := c.health(store)
 		h := holder{copy: r.Blob.Copies[i], store: store, cost: health.load}
-		if r.Repair && r.Length <= SmallBlob { // the first is the one that this store is likely to be connected to
-			h.cost = i
+		passedOver := r.Repair && (store.SlowReads || store.SlowWrites) // but not for a copy across the link
+		if r.Repair && r.Length <= SmallBlob {                          // the primary puts first a prompt store that this one is likely to be connected to
+			h.cost, passedOver = i, false
 		}
-		if health.stalled {
+		if health.stalled || passedOver {
 			h.cost += stalled
 		}
 		if int(store.Site) != c.site {

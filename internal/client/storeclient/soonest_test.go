@@ -109,3 +109,18 @@ func TestReadsGoToTheOtherSiteOnlyPastAStoreThatIsSlowToRead(t *testing.T) {
 		}
 	}
 }
+
+func TestX4933RepairReadsALargeBlobPastASlowStoreButNotAcrossTheLink(t *testing.T) {
+	dialer := testgrid.New(t).Dialer(config.Admin)
+	for site, want := range []uint32{2, 1} {
+		stores := []*wire.StoreInfo{{Id: 1, SlowWrites: true}, {Id: 2, Site: uint32(site)}}
+		client := New(Options{Dialer: dialer, Stores: func(context.Context) ([]*wire.StoreInfo, error) { return stores, nil }})
+		from := Range{Repair: true, Length: SmallBlob + 1, Blob: &wire.Blob{Copies: []*wire.Copy{{Store: 1}, {Store: 2}}}}
+		if holders, err := (&reading{client: client, Range: from}).holders(t.Context()); err != nil || holders[0].store.GetId() != want {
+			t.Errorf("with the other copy at site %d, the order is %v, %v", site, holders, err)
+		}
+		if err := client.Close(); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ const (
 type queueCursor struct {
 	need    catalog.Need
 	proving bool // it makes no copies
+	// A cursor may leave the blobs that only a slow store can give to another, which has no other work. See slow.go.
+	aside, asideOf *queueCursor
 	walk
 }
 
@@ -40,6 +43,15 @@ func newProvingCursor() *queueCursor {
 	q.proving = true
 	return q
 }
+
+// setAside gives a cursor another, for the blobs that need a slow store.
+func (q *queueCursor) setAside() *queueCursor {
+	q.aside = &queueCursor{need: q.need, asideOf: q, walk: walk{longestPause: shortestPause}}
+	return q.aside
+}
+
+// putOff asks for another look at an entry, after a pause that grows while nothing can be done.
+func (q *queueCursor) putOff(place uint64) { cmp.Or(q.asideOf, q).skip(place) }
 
 // rests reports whether the queue is to be left alone for now.
 func (q *queueCursor) rests(sc *clusterState) bool {
@@ -65,7 +77,17 @@ func bytesOf(backlog []catalog.QueueEntry) (bytes uint64) {
 }
 
 func (r *Repairer) workOffBacklog(ctx context.Context) {
-	r.dispatch(ctx, 100*time.Millisecond, new(throttle), newQueueCursor(catalog.Endangered), newQueueCursor(catalog.OneSite), newQueueCursor(catalog.Untidy), newProvingCursor())
+	var queues, aside []*queueCursor
+	for _, need := range []catalog.Need{catalog.Endangered, catalog.OneSite, catalog.Untidy} {
+		q := newQueueCursor(need)
+		queues, aside = append(queues, q), append(aside, q.setAside())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.tasks.Go(func() {
+		r.keepRunning(ctx, func(ctx context.Context) { r.dispatch(ctx, shortestPause, new(throttle), aside...) })
+	})
+	r.dispatch(ctx, 100*time.Millisecond, new(throttle), append(queues, newProvingCursor())...)
 }
 
 // destage has workers of its own, since inline bytes weigh on the metadata
@@ -122,9 +144,11 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle
 // nextBatch claims some missing copies. The queue is nil if there is nothing to look at.
 func (r *Repairer) nextBatch(ctx context.Context, queues []*queueCursor) (from *queueCursor, batch []catalog.QueueEntry, err error) {
 	sc := r.clusterState.Load()
-	last, err := view(ctx, r, catalog.LastPlace)
-	if err != nil {
-		return nil, nil, err
+	var last uint64
+	if queues[0].asideOf == nil { // or else it has no new entries to look for
+		if last, err = view(ctx, r, catalog.LastPlace); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, q := range queues {
 		if sc.sites == 0 || q.rests(sc) {
@@ -150,10 +174,14 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 			case q.proving && sc.canProve(d):
 				batch, bytes = append(batch, d), bytes+d.Size
 			// A blob that is only untidy can wait to learn whether it still has a copy.
-			case !q.proving && sc.canReplicate(d) && !(q.need == catalog.Untidy && d.Comparing):
-				batch, bytes = append(batch, d), bytes+d.Size
+			case q.proving || !sc.canReplicate(d) || q.need == catalog.Untidy && d.Comparing:
+				q.putOff(d.Place)
+			case q.aside != nil && sc.needsSlowSource(d.Blob):
+				q.aside.skip(d.Place)
+			case q.asideOf != nil && !sc.needsSlowSource(d.Blob):
+				q.putOff(d.Place)
 			default:
-				q.skip(d.Place)
+				batch, bytes = append(batch, d), bytes+d.Size
 			}
 			seen++
 			if seen == 4*batchBlobs || q.filledBy(len(batch), bytes) {
@@ -173,7 +201,7 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 				return false
 			}
 		}
-		q.skip(d.Place)
+		q.putOff(d.Place)
 		return true
 	}), nil
 }
@@ -234,12 +262,12 @@ func (r *Repairer) replicateBatch(ctx context.Context, q *queueCursor, batch []c
 	first, last := batch[0].Place, batch[len(batch)-1].Place
 	err := r.primary.View(ctx, func(rd kv.Reader) error {
 		return catalog.EachQueued(rd, q.need, catalog.Span{After: first - 1, Through: last}, func(d catalog.QueueEntry) bool {
-			q.skip(d.Place)
+			q.putOff(d.Place)
 			return true
 		})
 	})
 	if err != nil {
-		q.skip(first)
-		q.skip(last)
+		q.putOff(first)
+		q.putOff(last)
 	}
 }

@@ -207,7 +207,11 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	for _, store := range slices.Concat(p.picked[1-site], p.picked[site]) {
 		not = append(not, store.Id)
 	}
-	store, err := p.client.Pick(ctx, site, not...)
+	slow := p.clusterState.slowAt(site)
+	store, err := p.client.Pick(ctx, site, slices.Concat(not, slow)...)
+	if err != nil && len(slow) > 0 {
+		store, err = p.client.Pick(ctx, site, not...)
+	}
 	if err != nil {
 		p.spent[site], p.err = true, cmp.Or(p.err, error(noTarget{err}))
 		return false
@@ -225,7 +229,7 @@ func (p *planner) add(store *wire.StoreInfo, d catalog.QueueEntry) {
 	p.orders[i].backlog = append(p.orders[i].backlog, d)
 }
 
-// source describes a blob to a store that is to read it. Damaged copies are
+// source describes a blob to a store that is to read it. Slow stores come after the others. Damaged copies are
 // offered too, last: two that are damaged in different blocks make a sound one.
 // An unproven one may have other bytes, so it is the last resort.
 func (sc *clusterState) source(b *catalog.Blob) *wire.Blob {
@@ -235,6 +239,16 @@ func (sc *clusterState) source(b *catalog.Blob) *wire.Blob {
 		unproven := func(held catalog.Copy) bool { return held.Unproven && held.Store == c.Store && held.Serial == c.Serial }
 		return !sc.readable(c.Store) || choice && slices.ContainsFunc(b.Copies, unproven)
 	})
+	rank := func(c *wire.Copy) int {
+		switch {
+		case slices.ContainsFunc(b.Copies, func(held catalog.Copy) bool { return held.Damaged && held.Store == c.Store && held.Serial == c.Serial }):
+			return 2
+		case sc.slow(c.Store):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(blob.Copies, func(a, b *wire.Copy) int { return rank(a) - rank(b) })
 	return blob
 }
 

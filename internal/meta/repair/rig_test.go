@@ -86,6 +86,7 @@ type disk struct {
 	off, full  bool
 	capacity   uint64 // zero if it does not say
 	times      *wire.StoreTimes
+	lag        time.Duration // added to each order that has it give or take a copy
 	copies     map[uint64]*held
 }
 
@@ -300,14 +301,20 @@ func (g *rig) fetch(b *wire.Blob) ([]byte, error) {
 	return nil, err
 }
 
-func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
+func (g *rig) delay(store uint32, cmd *wire.StoreCommand) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
 	case len(cmd.Verify) > 0:
 		return roundTrip + g.verifying
 	case len(cmd.Replicate) > 0:
-		return roundTrip + g.copying
+		lag := g.disks[store].lag
+		for _, item := range cmd.Replicate {
+			for _, first := range item.Blob.Copies[:min(len(item.Blob.Copies), 1)] {
+				lag = max(lag, g.disks[first.Store].lag)
+			}
+		}
+		return roundTrip + g.copying + lag
 	case cmd.List != nil:
 		return roundTrip + g.listing
 	case len(cmd.Put) == 0:
@@ -321,7 +328,7 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 
 func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
 	g.meetBug(cmd)
-	if !wait.Sleep(ctx, g.delay(cmd)) {
+	if !wait.Sleep(ctx, g.delay(store.Id, cmd)) {
 		return nil, ctx.Err()
 	}
 	g.mu.Lock()

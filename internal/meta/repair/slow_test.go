@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,4 +66,53 @@ func TestAStoreIsListedAsSlowUntilItsWorkShowsOtherwise(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowDown has the stores marked as slow, and each copy from or to them take a minute.
+func (g *rig) slowDown(stores ...uint32) {
+	g.locked(func() {
+		for id, d := range g.disks {
+			if d.times = (&wire.StoreTimes{Puts: int64(time.Millisecond)}); slices.Contains(stores, id) {
+				d.times.Puts, d.lag = int64(time.Second), time.Minute
+			}
+		}
+	})
+	time.Sleep(10 * time.Second)
+}
+
+func TestX4933OnlyTheCopiesThatNeedASlowStoreWaitForIt(t *testing.T) {
+	withRig(t, func(g *rig) {
+		const files, every = 8 * batchBlobs, 16
+		g.setSites(northOnly)
+		for i := range uint64(files) {
+			if i%every == 0 {
+				g.write(file+i, "only on the slow store", north1, north3)
+			} else {
+				g.write(file+i, "on a prompt one too", north1, north2)
+			}
+		}
+		g.power(false, north3)
+		g.slowDown(north1, south1)
+		g.setSites(wire.BothSites)
+		time.Sleep(aMoment)
+		if left := g.backlog().Files; left != files/every {
+			g.Errorf("%d files are left, of which %d need the slow store", left, files/every)
+		}
+		time.Sleep(aWhile)
+		if left := g.backlog().Files; left != 0 {
+			g.Errorf("%d files were never copied", left)
+		}
+	})
+}
+
+func TestASlowStoreTakesTheCopiesThatNoOtherCan(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.setSites(northOnly)
+		g.write(file, "data", north1, north2)
+		g.locked(func() { g.disks[south2].full, g.disks[south3].full = true, true })
+		g.slowDown(south1)
+		g.setSites(wire.BothSites)
+		time.Sleep(aWhile)
+		g.wantSafe(file, "data")
+	})
 }

@@ -183,6 +183,10 @@ func (p *Proposal) Equal(q *Proposal) bool {
 	return p.Reply.EqualVT(q.Reply) && sameLeases && reflect.DeepEqual(a, b)
 }
 
+// Reroutes reports whether the change moves a directory or takes a name from a symbolic link. Absences, freezes and
+// readings below it go by the time of such a move, which should therefore be that of its turn.
+func (p *Proposal) Reroutes() bool { return slices.Contains(p.claims.targets, AnyPath) }
+
 // Foresee lists the memory that Make will touch, apart from the targets, which it returns.
 func (p *Proposal) Foresee(lines *prefetch.List) []Target {
 	prefetch.Add(lines, p.Reply)

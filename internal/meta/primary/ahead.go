@@ -220,7 +220,7 @@ func (c *change) isWorthRunningAhead() bool {
 // isCheap reports whether a change is small, and its run ahead likely to stand.
 func (c *change) isCheap() bool {
 	const few = 8
-	simple := c.GetCreate() != nil || c.GetSave() != nil || c.GetRemove() != nil || c.GetSetAttr() != nil || c.GetSetXattr() != nil
+	simple := c.GetCreate() != nil || c.GetSave() != nil || c.GetRemove() != nil || c.GetRename() != nil || c.GetSetAttr() != nil || c.GetSetXattr() != nil
 	return simple && !c.Retry && !c.diskFull && c.repairs == maxRepairs && c.Cost.Stream <= batchBytes && len(c.save.GetEdits())+len(c.save.GetUploads()) <= few
 }
 
@@ -246,7 +246,7 @@ func (c *change) runOn(view *metadb.View) {
 		var proposal namespace.Proposal
 		a := p.sequencer.runAhead(view, c.From.Peer, c.lines, func(tx kv.Txn, env namespace.Env) bool {
 			proposal = namespace.Propose(tx, env, c.Request)
-			return proposal.Reply.Failure == nil
+			return proposal.Reply.Failure == nil && (c.GetRename() == nil || !proposal.Reroutes())
 		})
 		switch {
 		case view.Err() != nil || a.speculation == nil: // after an error of the disk, a key may have seemed absent

@@ -252,3 +252,31 @@ func TestX4930RunsAheadStandHoweverLongTheQueue(t *testing.T) {
 		r.must(reply.Failure.Err())
 	}
 }
+
+func renameIn(dir *wire.Ref, name []byte, newName string) *wire.Request {
+	return &wire.Request{Caller: caller, Op: &wire.Request_Rename{Rename: &wire.Rename{FromDir: dir, FromName: name, ToDir: dir, ToName: []byte(newName)}}}
+}
+
+func TestRenamesOfFilesAreRunAheadAndOnlyOneOfTwoWins(t *testing.T) {
+	r := newRig(t)
+	s := r.connect()
+	dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+	create := func(kind uint32) []byte {
+		req := s.createOf(dir, kind|0o755)
+		s.do(req)
+		return req.GetCreate().GetName()
+	}
+	a, b, below := create(syscall.S_IFREG), create(syscall.S_IFREG), create(syscall.S_IFDIR)
+	s.sendAhead(renameIn(dir, a, "a"))
+	s.sendAhead(renameIn(dir, b, "b"))
+	loser, before := s.sendAhead(renameIn(dir, a, "c")), stoodSoFar()
+	if s.stands(loser); stoodSoFar() != before+2 || !failsWith(wire.NotFound)(r, s.replies[loser]) {
+		t.Errorf("%v runs ahead stood, and the second rename of one file gave %v", stoodSoFar()-before, s.replies[loser])
+	}
+
+	CheckRunsAhead.Store(true)
+	moved := s.send(renameIn(dir, below, "d"))
+	if s.stands(moved) || s.replies[moved].Failure != nil {
+		t.Errorf("a directory was moved ahead of its turn, or gave %v", s.replies[moved])
+	}
+}

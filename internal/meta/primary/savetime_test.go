@@ -251,3 +251,52 @@ func timeSaves(b *testing.B, j *batchJob) {
 	report(float64(j.database.Stats().KeysRead-read), "keys-read")
 	report(float64(j.keysWritten-written), "keys-written")
 }
+
+// BenchmarkAFilesLife is the changes of `twinfs-test bench meta`: many callers each make an empty file in one of a few
+// directories, rename it, and remove it. It reports each step's time in the sequencer. Give it -benchtime 50000x.
+func BenchmarkAFilesLife(b *testing.B) {
+	const callers = 768
+	j := newBatchJob(newRig(b), "shared", 24, 8*24)
+	steps := []string{"create", "rename", "remove"}
+	stages := []*stage{newStage(b), newStage(b), newStage(b)}
+	var stood [3]float64
+	for ; j.files < uint64(b.N); j.files += callers {
+		for step, sequencer := range stages {
+			for i := range callers {
+				s := j.streams[i%len(j.streams)]
+				s.send(s.stepOfLife(step, j.dirs[i%len(j.dirs)], fmt.Append(nil, j.files+uint64(i))))
+			}
+			j.ahead.drain(j.runAhead)
+			var batches []*batch
+			before := stoodSoFar()
+			sequencer.run(func() { batches = j.number() })
+			stood[step] += stoodSoFar() - before
+			j.confirm(batches)
+			j.database.Commit(math.MaxUint64)
+			for _, s := range j.streams {
+				s.forget()
+				s.NoteAwaited(int64(j.clock), nil)
+			}
+			j.clock += time.Millisecond
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	for step, name := range steps {
+		b.ReportMetric(float64(stages[step].took)/1e3/float64(j.files), name+"-µs")
+		b.ReportMetric(100*stood[step]/float64(j.files), name+"-stood-%")
+	}
+}
+
+func (s *stream) stepOfLife(step int, dir *wire.Ref, name []byte) *wire.Request {
+	req, temporary := &wire.Request{Caller: caller}, fmt.Appendf(nil, "%s.tmp", name)
+	switch step {
+	case 0:
+		req = s.createOf(dir, syscall.S_IFREG|0o644)
+		req.GetCreate().Name = temporary
+	case 1:
+		req = renameIn(dir, temporary, string(name))
+	default:
+		req.Op = &wire.Request_Remove{Remove: &wire.Remove{Dir: dir, Name: name}}
+	}
+	return req
+}

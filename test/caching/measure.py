@@ -121,6 +121,16 @@ def as_user(*command: str | Path, **environment: str) -> tuple[float, str]:
     return (time.monotonic() - began) * 1000, done.stdout
 
 
+def add_centre() -> tuple[str, ...]:
+    """Returns the flags for a mount of a centre that knows the user."""
+    twinfs("user", "add", "bob")
+    twinfs("centre", "add", "harwell")
+    twinfs("centre", "map", "harwell", "bob", str(USER))
+    twinfs("centre", "map", "harwell", "bob", str(USER), "--group")
+    twinfs("credential", "issue", "centre/harwell")
+    return "--credential", "harwell", "--allow-other"
+
+
 def immutable(mounts: Path, tree: str, *flags: str) -> None:
     """An ordinary user reads another's tree, in each place by turns. The mounts have a centre's credential, and then the flags."""
     (Path(tree) / "large").write_bytes(random.randbytes(64 << 20))
@@ -128,12 +138,7 @@ def immutable(mounts: Path, tree: str, *flags: str) -> None:
     for name in ("env", "live"):
         twinfs("cp", "-a", tree, mounts / "northgate/home/ada" / name)
     twinfs("immutable", "on", "/home/ada/env")
-    twinfs("user", "add", "bob")
-    twinfs("centre", "add", "harwell")
-    twinfs("centre", "map", "harwell", "bob", str(USER))
-    twinfs("centre", "map", "harwell", "bob", str(USER), "--group")
-    twinfs("credential", "issue", "centre/harwell")
-    flags = ("--credential", "harwell", "--allow-other", *flags)
+    flags = (*add_centre(), *flags)
     jobs: dict[str, Callable[[Path], float]] = {
         "import, ms": lambda top: as_user(sys.executable, "-B", "-c", "import numpy", PYTHONPATH=str(top), OPENBLAS_NUM_THREADS="1")[0],
         "ls -lR, ms": lambda top: as_user("/bin/ls", "-lR", top)[0],
@@ -230,14 +235,20 @@ def make_files(paths: list[Path], size: int) -> None:
 
 
 def huge(mounts: Path, *counts: str) -> None:
+    """An ordinary user runs each command on a new mount."""
+    flags = add_centre()
     for count in counts:
         with tempfile.TemporaryDirectory() as source:
             for i in range(int(count)):
-                os.mknod(f"{source}/result-{i:09}.dat")
-            twinfs("cp", "-r", source, mounts / "northgate" / count)
+                os.mknod(f"{source}/result-{i:09}.dat", 0o644)
+            Path(source).chmod(0o755)
+            twinfs("cp", "-r", source, f"twinfs:/{count}")
         time.sleep(PAST_A_LOAN)
-        for mount, command in (("plain", "ls -f"), ("other", "du -s")):
-            print(f"{command} of {count}, ms: {shell_ms(f'{command} {count}', mounts / mount):.0f}")
+        for command in ("ls -f", "find", "du -s", "ls -l"):
+            point = mounts / f"{command} {count}"
+            with extra_mount(point, *flags):
+                took, listed = as_user("/bin/sh", "-c", f'cd "$0" && {command} {count}', point)
+            print(f"{command} of {count}: {took:.0f} ms, {len(listed.splitlines())} lines", flush=True)
 
 
 def read_checked(path: Path) -> int:

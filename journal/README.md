@@ -410,6 +410,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [601. Some rows again, on 32 idle cores](601-single-changes-on-idle-cores.md). Shares meet their goal; relays, crowds and HDF5 do not.
 - [602. The gate, and what is left before 0.5.0](602-the-gate-and-what-is-left.md).
 - [700. Loose ends before the release](700-loose-ends-before-the-release.md). The queue of locks is simulated, and five fixes have a second reading.
+- [730. A million names](730-a-million-names.md). Time grows in proportion; a plain listing stops fetching what the cache cannot keep.
 - [731. No directory is lent where the kernel can sleep](731-no-loans-where-the-kernel-can-sleep.md). `--kernel-cache` gives no old name after a suspension, and so does nothing on most kernels.
 - [740. Each feature through each way in](740-each-way-in.md). The worst gaps were commands with many paths, and walks.
 - [741. Walks, and many paths](741-walks-and-many-paths.md). Commands take their arguments at once, and list ahead.
+- [732. Polling through an import](732-polling-through-an-import.md). It meets the three aims that were missed, at three times the time that it saves; left out.

@@ -77,7 +77,7 @@ For a mount's user, they are whole paths on that mount.
 			defer showWalk(c)()
 		}
 		for i, written := range starts {
-			if f.note(refusals[i]); refusals[i] != nil {
+			if f.fail(ctx, refusals[i]); refusals[i] != nil {
 				continue
 			}
 			name := gridPath(written)
@@ -85,8 +85,9 @@ For a mount's user, they are whole paths on that mount.
 			if err == nil {
 				err = f.visit(ctx, name, entry, 0)
 			}
-			f.note(err)
+			f.fail(ctx, err)
 		}
+		f.report(ctx, 0)
 		return f.finish()
 	})
 	return a.orOnMount(cmd, func(ctx context.Context, _ []string) (*agent.Client, error) {
@@ -107,8 +108,24 @@ type finder struct {
 	named              [][2]string // the kind and name of each owner that a test names
 	references         []*reference
 	testsAtime         bool
-	visiting           *client.Entry
-	untested           error // why it is not known whether that passes
+	testing            *candidate
+	waiting            []*candidate // in the order in which they are to be printed
+}
+
+// A candidate is a file that is being tested, or else a failure that has its place among those.
+type candidate struct {
+	name    string
+	entry   *client.Entry
+	passes  bool
+	err     error // why it is not known whether it does
+	answers map[string]answer
+	asked   chan answer // nil unless its tests are waiting for the servers
+}
+
+type answer struct {
+	question string
+	yes      bool
+	err      error
 }
 
 // A reference is a file that -newer or -cnewer names.
@@ -153,36 +170,96 @@ func (f *finder) checkReadsAreNoted(ctx context.Context) (err error) {
 	return err
 }
 
-// hasXattr asks only about a file that has some.
+// ask is for a test that takes a round trip. The first time, it only sends the question, so that the walk can go on.
+// The file is tested again once the answer has come.
+func (f *finder) ask(question string, find func(*client.Entry) (bool, error)) bool {
+	c := f.testing
+	known, answered := c.answers[question]
+	if !answered && c.asked == nil {
+		asked := make(chan answer, 1)
+		c.asked = asked
+		go func() {
+			yes, err := find(c.entry)
+			asked <- answer{question, yes, err}
+		}()
+	}
+	c.err = cmp.Or(c.err, known.err)
+	return known.yes
+}
+
 func (f *finder) hasXattr(name string) fileTest {
 	return func(string, *client.Info) bool {
-		_, err := f.visiting.Xattr(f.cmd.Context(), name)
-		if !errors.Is(err, syscall.ENODATA) {
-			f.untested = cmp.Or(f.untested, err)
-		}
-		return err == nil
+		return f.ask("-xattr "+name, func(e *client.Entry) (bool, error) {
+			_, err := e.Xattr(f.cmd.Context(), name)
+			if errors.Is(err, syscall.ENODATA) {
+				return false, nil
+			}
+			return err == nil, err
+		})
 	}
 }
 
 // isSingleSite asks about the file, since a listing does not say where copies are.
 func (f *finder) isSingleSite(_ string, info *client.Info) bool {
-	if info.Type() != 0 {
-		return false
+	return info.Type() == 0 && f.ask("-single-site", func(e *client.Entry) (bool, error) {
+		info, err := e.Stat(f.cmd.Context())
+		return err == nil && len(info.Sites()) < 2, err
+	})
+}
+
+func (f *finder) test(c *candidate) {
+	f.testing, c.err = c, nil
+	c.passes = f.passes(f.shown(c.name), c.entry.Info())
+}
+
+// report prints the files whose outcome is known, and waits for more until no more than so many are left.
+func (f *finder) report(ctx context.Context, left int) {
+	for len(f.waiting) > 0 {
+		c := f.waiting[0]
+		if c.asked == nil {
+			if c.passes && c.err == nil {
+				c.err = f.print(ctx, c.name, f.shown(c.name), c.entry.Info())
+			}
+			f.note(c.err)
+			f.waiting = f.waiting[1:]
+			continue
+		} else if len(c.asked) == 0 && len(f.waiting) <= left {
+			return
+		}
+		f.take(c)
+		for _, later := range f.waiting[1:] { // so that their second questions, too, share a round trip
+			if c.asked != nil && len(later.asked) > 0 {
+				f.take(later)
+			}
+		}
 	}
-	info, err := f.visiting.Stat(f.cmd.Context())
-	f.untested = cmp.Or(f.untested, err)
-	return err == nil && len(info.Sites()) < 2
+}
+
+// take waits for the answer about a file, and tests it again.
+func (f *finder) take(c *candidate) {
+	if c.answers == nil {
+		c.answers = map[string]answer{}
+	}
+	a := <-c.asked
+	c.answers[a.question], c.asked = a, nil
+	f.test(c)
+}
+
+func (f *finder) fail(ctx context.Context, err error) {
+	if err != nil {
+		f.waiting = append(f.waiting, &candidate{err: err})
+		f.report(ctx, pathsAtOnce)
+	}
 }
 
 func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, depth int) error {
 	info := entry.Info()
-	f.visiting, f.untested = entry, nil
-	if shown := f.shown(name); depth >= f.minDepth && f.passes(shown, info) && f.untested == nil {
-		if err := f.print(ctx, name, shown, info); err != nil {
-			return err
-		}
+	if depth >= f.minDepth {
+		c := &candidate{name: name, entry: entry}
+		f.test(c)
+		f.waiting = append(f.waiting, c)
+		f.report(ctx, pathsAtOnce)
 	}
-	f.note(f.untested)
 	if !info.IsDir() || depth >= f.maxDepth {
 		return nil
 	}
@@ -199,7 +276,7 @@ func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, de
 		if err != nil {
 			return err
 		}
-		f.note(f.visit(ctx, paths.Join(name, child.Name()), dir.Entry(child), depth+1))
+		f.fail(ctx, f.visit(ctx, paths.Join(name, child.Name()), dir.Entry(child), depth+1))
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -301,7 +301,7 @@ func (p *findParser) ownerTest(kind, owner string) fileTest {
 	return func(_ string, info *client.Info) bool {
 		if err == nil {
 			has, err := ownerNumber(p.cmd.Context(), kind, info)
-			p.untested = cmp.Or(p.untested, err)
+			p.testing.err = cmp.Or(p.testing.err, err)
 			return has == number
 		}
 		user, group := p.owners(info)

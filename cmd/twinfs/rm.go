@@ -29,7 +29,7 @@ func rmCommand(a *app) *cobra.Command {
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
 	remove := func(ctx context.Context, c *client.Client, name string) error {
-		info, err := c.Lstat(ctx, name)
+		found, err := c.Lookup(ctx, name)
 		switch {
 		case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
 			err = nil
@@ -38,7 +38,7 @@ func rmCommand(a *app) *cobra.Command {
 			err = fmt.Errorf("%s is the top of the mount; name what is in it", a.shown(name))
 		case *recursive:
 			err = c.RemoveAll(ctx, name)
-		case info.IsDir():
+		case found.Info().IsDir():
 			err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", a.shown(name))
 		default:
 			err = c.Remove(ctx, name)

@@ -1,10 +1,15 @@
 package commands
 
 import (
+	"fmt"
+	"path"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -53,5 +58,39 @@ func TestX1921ACentresCredentialNamesOwnersByTheGridsNumbers(t *testing.T) {
 		if got := strings.TrimSpace(g.Run("find", "--credential=harwell", "/home", "-maxdepth", "1", "-user", user)); got != want {
 			t.Errorf("%s is said to own %q, not %q", user, got, want)
 		}
+	}
+}
+
+// Tests that ask the servers are under way for hundreds of files at once.
+func TestFindPrintsInOrderWhateverItMustAskAbout(t *testing.T) {
+	t.Parallel()
+	g, c := gridtest.StartQuickGrid(t, "--mounts=0")
+	var want strings.Builder
+	var saves errgroup.Group
+	saves.SetLimit(64)
+	for i := range 400 {
+		name, n := fmt.Sprintf("/d/%d/%03d", i/100, i), client.NewFile{Mode: 0o644, Xattrs: map[string][]byte{}}
+		if i%100 == 0 {
+			succeed(t, c.MkdirAll(t.Context(), path.Dir(name), 0o755))
+		}
+		for attribute, every := range map[string]int{"user.a": 2, "user.b": 3} {
+			if i%every == 0 {
+				n.Xattrs[attribute] = []byte("x")
+			}
+		}
+		if i%2 == 0 && i%3 != 0 || i%10 == 5 {
+			fmt.Fprintln(&want, name)
+		}
+		saves.Go(func() error {
+			u, err := c.Upload(t.Context(), name, n)
+			if err == nil {
+				_, err = u.Commit()
+			}
+			return err
+		})
+	}
+	succeed(t, saves.Wait())
+	if got := g.Run(strings.Fields("find /d -name *5 -o -xattr user.a ! -xattr user.b ! -single-site")...); got != want.String() {
+		t.Errorf("it found\n%s\nwant\n%s", got, &want)
 	}
 }

@@ -113,6 +113,7 @@ var (
 		list,
 		{"ls -R", `ls -AR $M/$D/s >$O`, `twinfs ls -aR $M/$D/s >$O`, ``, ``, nil, `test $(grep -c '\.go$' $O) = $(find $I -name '*.go' | wc -l)`},
 		{"find -atime", `find $M/$D/s -type f -atime -9999 >$O`, `twinfs find $M/$D/s -type f -atime -9999 >$O`, ``, ``, nil, listed},
+		{"find -single-site", ``, `twinfs find $M/$D/s -type f ! -single-site >$O`, ``, ``, nil, listed},
 		{"du", `du -s --inodes $M/$D/s >$O`, `twinfs du --json $M/$D/s >$O`, ``, ``, nil, `grep -qw $(find $I | wc -l) $O`},
 		{"du --by-age", ``, `twinfs du --by-age --json $M/$D/s >$O`, ``, ``, nil, `grep -qw $(find $I -type f | wc -l) $O`},
 		{"sum", ``, `twinfs sum -r --relative $M/$D/s >$O`, ``, ``, nil, listed + `; cd $I; sha256sum --quiet -c $O`},

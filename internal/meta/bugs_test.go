@@ -41,7 +41,11 @@ type buggyGrid struct {
 	servers map[string]*server // each one's latest run
 }
 
-func startBuggyGrid(t *testing.T) *buggyGrid {
+func startBuggyGrid(t *testing.T) *buggyGrid { return startBuggyGridWith(t, store.Run) }
+
+type runNode = func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error
+
+func startBuggyGridWith(t *testing.T, runStore runNode) *buggyGrid {
 	g := &buggyGrid{Grid: testgrid.New(t), servers: map[string]*server{}}
 	testHookServing = func(s *server) {
 		g.mu.Lock()
@@ -50,7 +54,7 @@ func startBuggyGrid(t *testing.T) *buggyGrid {
 	}
 	var running sync.WaitGroup
 	t.Cleanup(func() { running.Wait(); testHookServing = func(*server) {} })
-	start := func(run func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error, nodes ...config.Node) {
+	start := func(run runNode, nodes ...config.Node) {
 		for _, node := range nodes {
 			running.Go(func() {
 				if err := run(t.Context(), g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.DiscardHandler)); t.Context().Err() == nil {
@@ -61,7 +65,7 @@ func startBuggyGrid(t *testing.T) *buggyGrid {
 	}
 	voters := g.Voters()
 	start(Run, voters[:4]...)
-	start(store.Run, g.Stores()...)
+	start(runStore, g.Stores()...)
 	start(witness.Run, voters[4])
 
 	var err error

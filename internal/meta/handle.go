@@ -100,6 +100,9 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 		return &wire.Reply{}, nil
 	}
 	p := f.driver.primary.Load()
+	if c.GetUpkeep().GetStillRunning() != 0 {
+		return f.passOnStoresWord(c, p)
+	}
 	if p == nil && c.GetKeepAlive().GetPassOn() {
 		return f.passOn(c)
 	}

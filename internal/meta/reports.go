@@ -8,10 +8,12 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -19,7 +21,7 @@ import (
 
 const passLimit = 5 * time.Second
 
-// reports carries to the primary the lists of open files of clients that can reach only a follower.
+// reports carries to the primary the lists of open files of clients that can reach only a follower, and word of stores whose heartbeats are late.
 // A follower shows new files only while it hears from the primary, so the path is there when it is needed.
 type reports struct {
 	holder *voter.Process
@@ -42,6 +44,20 @@ func (f *frontend) passOn(c call) (*wire.Reply, error) {
 	holds = slices.DeleteFunc(holds, func(h *wire.Hold) bool { return h == nil })
 	report := &wire.PassedReport{Session: c.Session, Holder: c.from.Peer.Holder(), Holds: holds, GoingRound: c.GetKeepAlive().GetGoingRound()}
 	if f.reports.send(c.from.Ctx, now.Primary, report) != nil {
+		return nil, wire.WrongServer
+	}
+	return &wire.Reply{}, nil
+}
+
+// passOnStoresWord tells the primary that a store is still running. That is p, if it is this server.
+func (f *frontend) passOnStoresWord(c call, p *primary.Primary) (*wire.Reply, error) {
+	if c.from.Peer.Role != auth.RoleStore {
+		return nil, wire.Errorf(wire.Unauthorized, "%s is not a store of this grid", c.from.Peer.Holder())
+	}
+	report := &wire.PassedReport{Store: c.from.Peer.Name, StillRunning: c.GetUpkeep().GetStillRunning()}
+	if now := f.driver.Availability(); p != nil {
+		p.StillRunning(report.Store, report.StillRunning)
+	} else if !now.Current(f.now()) || f.reports.send(c.from.Ctx, now.Primary, report) != nil {
 		return nil, wire.WrongServer
 	}
 	return &wire.Reply{}, nil
@@ -105,7 +121,9 @@ func (r *reports) Pass(ctx context.Context, report *wire.PassedReport) (*wire.Re
 	if p == nil {
 		return nil, transport.Error(wire.WrongServer)
 	}
-	if report.GoingRound {
+	if report.Store != "" {
+		p.StillRunning(report.Store, report.StillRunning)
+	} else if report.GoingRound {
 		p.AwaitDetour(report.Session)
 	} else if err := p.KeepPassed(limits.Of(report.Holder), report.Session, report.Holds); err != nil {
 		return nil, transport.Error(err)

@@ -61,6 +61,8 @@ type Options struct {
 	// Dialer has the store's credential and, in its grid, the tuning.
 	Dialer *transport.Dialer
 	Meta   Meta
+	// AskFollower, if set, is a way to the primary that does not share the store's queue for the link.
+	AskFollower func(context.Context, *wire.Request) (*wire.Reply, error)
 	// TellPrimary, if set, passes on a receipt that a save waits for. It must not block.
 	TellPrimary func(*wire.Receipt)
 	// PrimaryChanged, if set, brings the next heartbeat forward. A new primary vouches for no store that it has not heard. And a site
@@ -97,7 +99,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
-		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
+		Dialer: dialer, Meta: router, AskFollower: router.AskFollower, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, PrimaryChanged: primaryChanged, Log: log,
 		Claim: func() (io.Closer, error) {
 			return grid.ClaimForNode(dialer.Cred.Gate(), fs, node)

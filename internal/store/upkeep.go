@@ -20,6 +20,7 @@ import (
 
 const (
 	heartbeatEvery = time.Second
+	heartbeatLate  = 500 * time.Millisecond
 	retryEvery     = 200 * time.Millisecond
 	upkeepTimeout  = 10 * time.Second
 	tendEvery      = time.Second
@@ -90,12 +91,14 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	space := s.disk.Space()
 	sent, received := transport.Crossed()
 	credentials, fault, milestone := s.revocations.toAsk(), s.disk.Fault(), s.milestones.last()
+	answered := s.sendWordWhileLate(ctx)
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
 		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: milestone, HeldBack: cmp.Or(transport.HeldBack(), s.heldBack.Recent()),
 		Times: s.times(),
 	}}})
+	answered()
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())
 	if err != nil {
@@ -105,6 +108,30 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	s.milestones.learn(milestone, reply.GetMilestone())
 	s.revocations.heard(credentials, reply.GetRevoked(), reply.GetRevocationMark())
 	return reply.GetRegister()
+}
+
+// sendWordWhileLate tells the primary through a follower that the store is running, until answered is called.
+// Where uploads overfill a machine's own queue for the link, TCP can take seconds to get a heartbeat through.
+// See journal/711-silence-in-a-storm.md.
+func (s *server) sendWordWhileLate(ctx context.Context) (answered func()) {
+	id := s.identity.Load()
+	if s.AskFollower == nil || id == nil || !s.Dialer.Retired() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	late := time.AfterFunc(heartbeatLate, func() {
+		defer close(done)
+		for ok := true; ok && s.disk.Active() && s.disk.Fault() == nil; ok = wait.Sleep(ctx, heartbeatLate) {
+			word := &wire.Upkeep{Op: &wire.Upkeep_StillRunning{StillRunning: id.incarnation}}
+			_, _ = s.AskFollower(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: word}}) // at worst the store counts as silent
+		}
+	})
+	return func() {
+		if cancel(); !late.Stop() {
+			<-done
+		}
+	}
 }
 
 // noteDamage drops what does not fit: the primary finds it in the inventory.

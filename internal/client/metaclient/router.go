@@ -151,7 +151,7 @@ func start(o Options, conns []*conn) *Router {
 	r.reader = &reader{leases: r.leases, followed: &d.followed, makeWay: r.MakeWay,
 		refuseStale: o.RefuseStale, ask: d.query, awaitGrantor: d.awaitGrantor, awaitSuccessor: d.leases.awaitSuccessor,
 		spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
-	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
+	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: r.AskFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) *leases.Flight { return nil }
 	d.answersAlone = func() bool { return r.ranges.hasAny() || r.leases.HasLeases() }
@@ -284,6 +284,11 @@ func (r *Router) Guess(ctx context.Context, read *wire.Request, cached bool) (*w
 // Ask sends a request to the named server, whatever its role.
 func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
 	return r.dispatcher.askServer(ctx, server, req)
+}
+
+// AskFollower is Ask for any follower that is in reach, and by choice one at the client's own site.
+func (r *Router) AskFollower(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	return r.dispatcher.askFollower(ctx, req)
 }
 
 // Session returns the open session, opening one if need be.

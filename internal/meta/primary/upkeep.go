@@ -116,6 +116,11 @@ func (p *Primary) OldSessions(ctx context.Context) (int, error) {
 // AwaitDetour gives a session, which has spoken to a follower, the time to reach the primary through one.
 func (p *Primary) AwaitDetour(session uint64) { p.leases.AwaitDetour(p.clocks.Now(), session) }
 
+// StillRunning takes a store's word that its heartbeat is only late.
+func (p *Primary) StillRunning(store string, incarnation uint64) {
+	p.repairer.StillRunning(store, incarnation)
+}
+
 // Upkeep answers a store, or an administrator's request about stores.
 func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
 	ctx, cancel := p.during(c.From.Ctx)

@@ -213,6 +213,16 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	return nil
 }
 
+// StillRunning takes a store's word that its heartbeat is only late. That renews the last one, if it
+// came from the same incarnation and found the disk sound. So it vouches for no store that this primary has not heard.
+func (r *Repairer) StillRunning(store string, incarnation uint64) {
+	r.heartbeats.change(store, func(h *heartbeat) {
+		if incarnation != 0 && h.incarnation == incarnation && !h.failing {
+			h.heard = r.clock.now()
+		}
+	})
+}
+
 // worthRecording keeps heartbeats out of the journal unless they matter. Small
 // changes in free space are recorded at about 50 a second in all, at most.
 func worthRecording(was, is catalog.Room, since time.Duration, stores int) bool {

@@ -3591,11 +3591,14 @@ func (x *VoterClock) GetNow() int64 {
 
 // PassedReport has holds that the follower has checked.
 type PassedReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's credential
-	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
-	GoingRound    bool                   `protobuf:"varint,4,opt,name=going_round,json=goingRound,proto3" json:"going_round,omitempty"` // as in KeepAlive
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Holder     string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's credential
+	Holds      []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	GoingRound bool                   `protobuf:"varint,4,opt,name=going_round,json=goingRound,proto3" json:"going_round,omitempty"` // as in KeepAlive
+	// Protocol 8, and in place of all those: a store's name, and its Upkeep's still_running.
+	Store         string `protobuf:"bytes,240,opt,name=store,proto3" json:"store,omitempty"`
+	StillRunning  uint64 `protobuf:"varint,241,opt,name=still_running,json=stillRunning,proto3" json:"still_running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3656,6 +3659,20 @@ func (x *PassedReport) GetGoingRound() bool {
 		return x.GoingRound
 	}
 	return false
+}
+
+func (x *PassedReport) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *PassedReport) GetStillRunning() uint64 {
+	if x != nil {
+		return x.StillRunning
+	}
+	return 0
 }
 
 type ReportTaken struct {
@@ -6391,13 +6408,15 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"VoterClock\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\x88\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xc5\x01\n" +
 	"\fPassedReport\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
 	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12\x1f\n" +
 	"\vgoing_round\x18\x04 \x01(\bR\n" +
-	"goingRound\"\r\n" +
+	"goingRound\x12\x15\n" +
+	"\x05store\x18\xf0\x01 \x01(\tR\x05store\x12$\n" +
+	"\rstill_running\x18\xf1\x01 \x01(\x04R\fstillRunning\"\r\n" +
 	"\vReportTaken\"\xfc\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +

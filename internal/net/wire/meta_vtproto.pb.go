@@ -1327,6 +1327,8 @@ func (m *PassedReport) CloneVT() *PassedReport {
 	r.Session = m.Session
 	r.Holder = m.Holder
 	r.GoingRound = m.GoingRound
+	r.Store = m.Store
+	r.StillRunning = m.StillRunning
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*Hold, len(rhs))
 		for k, v := range rhs {
@@ -4854,6 +4856,12 @@ func (this *PassedReport) EqualVT(that *PassedReport) bool {
 		}
 	}
 	if this.GoingRound != that.GoingRound {
+		return false
+	}
+	if this.Store != that.Store {
+		return false
+	}
+	if this.StillRunning != that.StillRunning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10098,6 +10106,22 @@ func (m *PassedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StillRunning != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StillRunning))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Store) > 0 {
+		i -= len(m.Store)
+		copy(dAtA[i:], m.Store)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Store)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.GoingRound {
 		i--
 		if m.GoingRound {
@@ -14239,6 +14263,13 @@ func (m *PassedReport) SizeVT() (n int) {
 	}
 	if m.GoingRound {
 		n += 2
+	}
+	l = len(m.Store)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StillRunning != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StillRunning))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23799,6 +23830,57 @@ func (m *PassedReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GoingRound = bool(v != 0)
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Store = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillRunning", wireType)
+			}
+			m.StillRunning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StillRunning |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

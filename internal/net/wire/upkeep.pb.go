@@ -84,6 +84,7 @@ type Upkeep struct {
 	//	*Upkeep_Register
 	//	*Upkeep_Heartbeat
 	//	*Upkeep_Report
+	//	*Upkeep_StillRunning
 	//	*Upkeep_ChangeStore
 	//	*Upkeep_SurveyStores
 	//	*Upkeep_ReleaseOrphans
@@ -159,6 +160,15 @@ func (x *Upkeep) GetReport() *ReportCopy {
 	return nil
 }
 
+func (x *Upkeep) GetStillRunning() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_StillRunning); ok {
+			return x.StillRunning
+		}
+	}
+	return 0
+}
+
 func (x *Upkeep) GetChangeStore() *ChangeStore {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_ChangeStore); ok {
@@ -229,6 +239,11 @@ type Upkeep_Report struct {
 	Report *ReportCopy `protobuf:"bytes,3,opt,name=report,proto3,oneof"`
 }
 
+type Upkeep_StillRunning struct {
+	// Protocol 8. The store's heartbeat is late, but its disk is sound and is still in this incarnation. A follower passes that on.
+	StillRunning uint64 `protobuf:"varint,240,opt,name=still_running,json=stillRunning,proto3,oneof"`
+}
+
 type Upkeep_ChangeStore struct {
 	// For administrators.
 	ChangeStore *ChangeStore `protobuf:"bytes,10,opt,name=change_store,json=changeStore,proto3,oneof"`
@@ -259,6 +274,8 @@ func (*Upkeep_Register) isUpkeep_Op() {}
 func (*Upkeep_Heartbeat) isUpkeep_Op() {}
 
 func (*Upkeep_Report) isUpkeep_Op() {}
+
+func (*Upkeep_StillRunning) isUpkeep_Op() {}
 
 func (*Upkeep_ChangeStore) isUpkeep_Op() {}
 
@@ -1349,11 +1366,12 @@ var File_upkeep_proto protoreflect.FileDescriptor
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
 	"\fupkeep.proto\x12\ttwinfs.v1\x1a\fleases.proto\x1a\n" +
-	"link.proto\x1a\vtypes.proto\"\x9b\x04\n" +
+	"link.proto\x1a\vtypes.proto\"\xc3\x04\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
-	"\x06report\x18\x03 \x01(\v2\x15.twinfs.v1.ReportCopyH\x00R\x06report\x12;\n" +
+	"\x06report\x18\x03 \x01(\v2\x15.twinfs.v1.ReportCopyH\x00R\x06report\x12&\n" +
+	"\rstill_running\x18\xf0\x01 \x01(\x04H\x00R\fstillRunning\x12;\n" +
 	"\fchange_store\x18\n" +
 	" \x01(\v2\x16.twinfs.v1.ChangeStoreH\x00R\vchangeStore\x12>\n" +
 	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12D\n" +
@@ -1558,6 +1576,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Register)(nil),
 		(*Upkeep_Heartbeat)(nil),
 		(*Upkeep_Report)(nil),
+		(*Upkeep_StillRunning)(nil),
 		(*Upkeep_ChangeStore)(nil),
 		(*Upkeep_SurveyStores)(nil),
 		(*Upkeep_ReleaseOrphans)(nil),

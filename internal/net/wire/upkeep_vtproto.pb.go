@@ -67,6 +67,15 @@ func (m *Upkeep_Report) CloneVT() isUpkeep_Op {
 	return r
 }
 
+func (m *Upkeep_StillRunning) CloneVT() isUpkeep_Op {
+	if m == nil {
+		return (*Upkeep_StillRunning)(nil)
+	}
+	r := new(Upkeep_StillRunning)
+	r.StillRunning = m.StillRunning
+	return r
+}
+
 func (m *Upkeep_ChangeStore) CloneVT() isUpkeep_Op {
 	if m == nil {
 		return (*Upkeep_ChangeStore)(nil)
@@ -682,6 +691,23 @@ func (this *Upkeep_Evict) EqualVT(thatIface isUpkeep_Op) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Upkeep_StillRunning) EqualVT(thatIface isUpkeep_Op) bool {
+	that, ok := thatIface.(*Upkeep_StillRunning)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.StillRunning != that.StillRunning {
+		return false
 	}
 	return true
 }
@@ -1437,6 +1463,20 @@ func (m *Upkeep_Evict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Upkeep_StillRunning) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Upkeep_StillRunning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StillRunning))
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *RegisterStore) MarshalVT() (dAtA []byte, err error) {
@@ -2543,6 +2583,15 @@ func (m *Upkeep_Evict) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Upkeep_StillRunning) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.StillRunning))
+	return n
+}
 func (m *RegisterStore) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3323,6 +3372,26 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Upkeep_Evict{Evict: v}
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillRunning", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Op = &Upkeep_StillRunning{StillRunning: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -415,3 +415,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [740. Each feature through each way in](740-each-way-in.md). The worst gaps were commands with many paths, and walks.
 - [741. Walks, and many paths](741-walks-and-many-paths.md). Commands take their arguments at once, and list ahead.
 - [732. Polling through an import](732-polling-through-an-import.md). It meets the three aims that were missed, at three times the time that it saves; left out.
+- [710. What is slow at a thousand nodes](710-what-is-slow-at-a-thousand-nodes.md). The hosts, and a lone site that crowded a few stores.
+- [711. Silence in a storm](711-silence-in-a-storm.md). Late heartbeats send word through a follower.

@@ -63,6 +63,8 @@ type Options struct {
 	Meta   Meta
 	// AskFollower, if set, is a way to the primary that does not share the store's queue for the link.
 	AskFollower func(context.Context, *wire.Request) (*wire.Reply, error)
+	// Sites, if set, returns the sites that are in sync.
+	Sites func() wire.Sites
 	// TellPrimary, if set, passes on a receipt that a save waits for. It must not block.
 	TellPrimary func(*wire.Receipt)
 	// PrimaryChanged, if set, brings the next heartbeat forward. A new primary vouches for no store that it has not heard. And a site
@@ -99,7 +101,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
-		Dialer: dialer, Meta: router, AskFollower: router.AskFollower, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
+		Dialer: dialer, Meta: router, Sites: router.Sites, AskFollower: router.AskFollower, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, PrimaryChanged: primaryChanged, Log: log,
 		Claim: func() (io.Closer, error) {
 			return grid.ClaimForNode(dialer.Cred.Gate(), fs, node)
@@ -178,7 +180,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	}
 	s.loadCapacity()
 	s.loadMilestone()
-	s.others = storeclient.New(storeclient.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
+	s.others = storeclient.New(storeclient.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Sites: o.Sites, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
 	return errors.Join(s.serve(ctx, l), s.others.Close(), s.disk.Close())
 }
 

@@ -98,10 +98,11 @@ func (c *Client) cutOff() wire.Sites {
 
 // waysRound returns the metadata servers through which to try a silent store that the primary hears. Clients are many,
 // so one goes that way only to a site of which it reaches those servers and no store.
+// A site that has just left is more likely dead, and a new primary has no time for every store's handshakes.
 func (c *Client) waysRound(to config.Node) []relay.Way {
 	d, l := c.opts.Dialer, c.storeList.current.Load()
 	site, known := d.Grid.SiteIndex(to.Site)
-	if l == nil || !known || !slices.ContainsFunc(l.bySite[site], func(s *wire.StoreInfo) bool { return s.Name == to.Name && listedUp(s) }) {
+	if l == nil || !known || c.doubted(l).Has(site) || !slices.ContainsFunc(l.bySite[site], func(s *wire.StoreInfo) bool { return s.Name == to.Name && listedUp(s) }) {
 		return nil
 	}
 	switch {

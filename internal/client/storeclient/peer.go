@@ -208,7 +208,7 @@ func (c *Client) watch() {
 				c.required[site] = lifetime{}
 			}
 		}
-		maySleep := c.opts.Sites == nil // which can only be polled
+		maySleep := c.opts.Sites == nil || c.opts.Warm // the sites can only be polled, but a store has no upload that waits for them
 		for key, p := range c.peers {
 			idle, settled := p.tick(slept)
 			maySleep = maySleep && settled

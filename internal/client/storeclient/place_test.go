@@ -123,11 +123,11 @@ func TestALargeUploadGoesToTheLeastBusyStoreThatAnswers(t *testing.T) {
 }
 
 func TestForwardingIsEvenWhateverTheStoresNumbers(t *testing.T) {
-	l := new(listing)
+	var stores []*wire.StoreInfo
 	for id := range uint32(48) {
-		site := uint32(bits.OnesCount32(id) % 2)
-		l.bySite[site] = append(l.bySite[site], &wire.StoreInfo{Id: id, Site: site})
+		stores = append(stores, &wire.StoreInfo{Id: id, Name: fmt.Sprint("store", id), Site: uint32(bits.OnesCount32(id) % 2)})
 	}
+	l := newListing(stores)
 	feeders := make([]int, len(l.bySite[1]))
 	for _, s := range l.bySite[0] {
 		for i := range windowStores {

@@ -117,8 +117,7 @@ func (u *uploader) offer(h *wire.UploadHeader, first, second *wire.StoreInfo, sm
 	if len(u.receipts) > 0 || u.moving {
 		return
 	}
-	// At one site, the second store had to be on another machine than the first.
-	h.AnyForward = second != nil && second.GetSite() != first.GetSite() && !u.cutOff.Has(int(second.GetSite()))
+	h.AnyForward = second != nil && !u.cutOff.Has(int(second.GetSite()))
 	if u.declines < maxDeclines {
 		h.Patience = u.client.experience.patience(u.client.storeList.current.Load(), first.GetSite(), small)
 	}
@@ -152,12 +151,16 @@ func (c *Client) timePuts(ctx context.Context, to *wire.StoreInfo, requests ...*
 // many clients' uploads to a few others, so it knows sooner than any client which of those is slow.
 func (c *Client) onwardStore(ctx context.Context, h *wire.UploadHeader, size int64) (*wire.StoreInfo, error) {
 	asked, err := c.forwardee(ctx, h.GetForward())
-	if err != nil || !h.GetAnyForward() || int(asked.GetSite()) == c.site || !c.experience.late(asked) {
+	if err != nil || !h.GetAnyForward() || !c.experience.late(asked) {
 		return asked, err
 	}
-	l := c.storeList.current.Load()
-	window, _ := c.forwardWindow(l)
-	other, err := c.pick(l, placement{site: int(asked.GetSite()), size: size, window: window, not: []uint32{asked.GetId()}, onlyGood: true})
+	l, site := c.storeList.current.Load(), int(asked.GetSite())
+	self := c.self(l)
+	if self == nil {
+		return asked, nil
+	}
+	not := append(l.withNeighbours([]uint32{self.GetId()}, site), asked.GetId())
+	other, err := c.pick(l, placement{site: site, size: size, window: l.partners(self, site), not: not, onlyGood: true})
 	if err != nil {
 		return asked, nil //nolint:nilerr // a slow store is better than none
 	}

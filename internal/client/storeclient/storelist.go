@@ -30,16 +30,72 @@ const (
 // A listing is the grid's stores at one moment. It never changes.
 type listing struct {
 	byID             map[uint32]*wire.StoreInfo
-	bySite           [2][]*wire.StoreInfo // those that may take new copies, in order of number
+	bySite           [2][]*wire.StoreInfo // those that may take new copies, in the order of alternateMachines
+	rank             map[uint32]int       // of each of those, at its site
 	fetched, staleAt time.Time
+}
+
+func newListing(stores []*wire.StoreInfo) *listing {
+	l := &listing{
+		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
+		rank:    make(map[uint32]int, len(stores)),
+		fetched: time.Now(),
+		staleAt: time.Now().Add(min(max(minListingAge, time.Duration(len(stores))*listingAgePerStore), maxListingAge)),
+	}
+	for _, s := range stores {
+		if int(s.Site) >= len(l.bySite) {
+			continue
+		}
+		l.byID[s.Id] = s
+		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
+			l.bySite[s.Site] = append(l.bySite[s.Site], s)
+		}
+	}
+	for site := range l.bySite {
+		l.bySite[site] = alternateMachines(l.bySite[site])
+		for rank, s := range l.bySite[site] {
+			l.rank[s.Id] = rank
+		}
+	}
+	return l
+}
+
+// alternateMachines returns the stores with those of each machine evenly spaced. If none share a machine, they keep their order.
+//
+// A machine's stores start together, and so have consecutive numbers. In that order a whole window would be slow or dead at once,
+// and all who passed over a machine would fall on the first stores of the next. See journal/710-what-is-slow-at-a-thousand-nodes.md.
+func alternateMachines(stores []*wire.StoreInfo) []*wire.StoreInfo {
+	var machines [][]*wire.StoreInfo
+	numbers := map[string]int{}
+	for _, s := range stores {
+		name := s.Machine()
+		if _, known := numbers[name]; !known {
+			numbers[name], machines = len(machines), append(machines, nil)
+		}
+		machines[numbers[name]] = append(machines[numbers[name]], s)
+	}
+	type place struct {
+		store     *wire.StoreInfo
+		share, of int // how far along it is
+	}
+	places := make([]place, 0, len(stores))
+	for m, its := range machines {
+		for i, s := range its {
+			places = append(places, place{s, 2*(i*len(machines)+m) + 1, len(its)})
+		}
+	}
+	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(a.share*b.of, b.share*a.of) })
+	spaced := make([]*wire.StoreInfo, len(places))
+	for i, p := range places {
+		spaced[i] = p.store
+	}
+	return spaced
 }
 
 // partners returns the window of a site's stores to which a store forwards. Windows
 // are evenly spaced, so that every store has as many that forward to it.
 func (l *listing) partners(of *wire.StoreInfo, site int) int {
-	own := l.bySite[of.Site]
-	rank, _ := slices.BinarySearchFunc(own, of.Id, func(s *wire.StoreInfo, id uint32) int { return cmp.Compare(s.Id, id) })
-	return rank * len(l.bySite[site]) / max(len(own), 1)
+	return l.rank[of.Id] * len(l.bySite[site]) / max(len(l.bySite[of.Site]), 1)
 }
 
 // withNeighbours adds to some stores that have a copy those at a site that share their machines.
@@ -115,21 +171,7 @@ func (sl *storeList) fetch(ctx context.Context) error {
 	if err != nil {
 		return wire.Errorf(wire.Unreachable, "the stores cannot be listed: %v", err)
 	}
-	l := &listing{
-		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
-		fetched: time.Now(),
-		staleAt: time.Now().Add(min(max(minListingAge, time.Duration(len(stores))*listingAgePerStore), maxListingAge)),
-	}
-	for _, s := range stores {
-		if int(s.Site) >= len(l.bySite) {
-			continue
-		}
-		l.byID[s.Id] = s
-		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
-			l.bySite[s.Site] = append(l.bySite[s.Site], s)
-		}
-	}
-	sl.current.Store(l)
+	sl.current.Store(newListing(stores))
 	return nil
 }
 

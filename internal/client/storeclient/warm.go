@@ -31,7 +31,7 @@ func (c *Client) keepWarm() {
 		if !steady && len(l.bySite[1-c.site]) > windowStores {
 			continue
 		}
-		for _, store := range c.forwardees(l) {
+		for _, store := range slices.Concat(c.forwardees(l), c.nearForwardees(l)) {
 			if store.State != wire.StoreInfo_UP || store.Full {
 				continue
 			}
@@ -47,14 +47,13 @@ func (c *Client) keepWarm() {
 	}
 }
 
-// forwardWindow returns where this store's window of the other site's starts, if this store is listed.
-func (c *Client) forwardWindow(l *listing) (first int, listed bool) {
+// self is for a store. It returns its own entry, or nil if that is not among those that take copies.
+func (c *Client) self(l *listing) *wire.StoreInfo {
 	near, name := l.bySite[c.site], c.opts.Dialer.Cred.Identity().Name
-	self := slices.IndexFunc(near, func(s *wire.StoreInfo) bool { return s.GetName() == name })
-	if self < 0 {
-		return 0, false
+	if i := slices.IndexFunc(near, func(s *wire.StoreInfo) bool { return s.GetName() == name }); i >= 0 {
+		return near[i]
 	}
-	return l.partners(near[self], 1-c.site), true
+	return nil
 }
 
 func (c *Client) forwardees(l *listing) (window []*wire.StoreInfo) {
@@ -62,12 +61,28 @@ func (c *Client) forwardees(l *listing) (window []*wire.StoreInfo) {
 	if len(far) <= windowStores {
 		return far
 	}
-	first, listed := c.forwardWindow(l)
-	if !listed {
+	self := c.self(l)
+	if self == nil {
 		return nil
 	}
+	first := l.partners(self, 1-c.site)
 	for i := range windowStores {
 		window = append(window, far[(first+i)%len(far)])
+	}
+	return window
+}
+
+// nearForwardees returns those that this store would forward to if its site were alone. A large site
+// would otherwise make all those connections in the moment of a failover.
+func (c *Client) nearForwardees(l *listing) (window []*wire.StoreInfo) {
+	near, self := l.bySite[c.site], c.self(l)
+	if len(near) <= windowStores || self == nil {
+		return nil
+	}
+	for i := 0; i < len(near) && len(window) < windowStores; i++ {
+		if s := near[(l.partners(self, c.site)+i)%len(near)]; s.Machine() != self.Machine() {
+			window = append(window, s)
+		}
 	}
 	return window
 }

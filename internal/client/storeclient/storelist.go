@@ -30,8 +30,9 @@ const (
 // A listing is the grid's stores at one moment. It never changes.
 type listing struct {
 	byID             map[uint32]*wire.StoreInfo
-	bySite           [2][]*wire.StoreInfo // those that may take new copies, in the order of alternateMachines
-	rank             map[uint32]int       // of each of those, at its site
+	bySite           [2][]*wire.StoreInfo   // those that may take new copies, in the order of alternateMachines
+	rank             map[uint32]int         // of each of those, at its site
+	byMachine        [2]map[string][]uint32 // their numbers
 	fetched, staleAt time.Time
 }
 
@@ -52,9 +53,10 @@ func newListing(stores []*wire.StoreInfo) *listing {
 		}
 	}
 	for site := range l.bySite {
-		l.bySite[site] = alternateMachines(l.bySite[site])
+		l.bySite[site], l.byMachine[site] = alternateMachines(l.bySite[site]), map[string][]uint32{}
 		for rank, s := range l.bySite[site] {
-			l.rank[s.Id] = rank
+			machine := s.Machine()
+			l.rank[s.Id], l.byMachine[site][machine] = rank, append(l.byMachine[site][machine], s.Id)
 		}
 	}
 	return l
@@ -107,12 +109,7 @@ func (l *listing) withNeighbours(holders []uint32, site int) []uint32 {
 		if holder == nil || int(holder.Site) != site || holder.State == wire.StoreInfo_GONE {
 			continue
 		}
-		machine := holder.Machine()
-		for _, s := range l.bySite[site] {
-			if s.Machine() == machine {
-				all = append(all, s.Id)
-			}
-		}
+		all = append(all, l.byMachine[site][holder.Machine()]...)
 	}
 	return all
 }

@@ -47,11 +47,7 @@ func (t *transfer) read(fd uintptr) (over bool) {
 }
 
 func (t *transfer) write(fd uintptr) (over bool) {
-	for t.err = nil; t.err == nil && t.done < len(t.bytes); {
-		var n int
-		n, t.err = Write(fd, t.bytes[t.done:])
-		t.done += n
-	}
+	t.done, t.err = Write(fd, t.bytes)
 	return t.err != syscall.EAGAIN
 }
 
@@ -65,7 +61,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 // Write implements net.Conn.
-func (c *Conn) Write(p []byte) (int, error) { return c.run("write", &c.out, p, c.raw.Write) }
+func (c *Conn) Write(p []byte) (done int, err error) {
+	for done < len(p) && err == nil {
+		var n int
+		n, err = c.WriteSome(p[done:])
+		done += n
+	}
+	return done, err
+}
+
+// WriteSome waits only until the kernel takes some of p, and returns how much.
+func (c *Conn) WriteSome(p []byte) (int, error) { return c.run("write", &c.out, p, c.raw.Write) }
 
 func (c *Conn) run(op string, t *transfer, p []byte, whenReady func(func(uintptr) bool) error) (int, error) {
 	t.bytes, t.done, t.err = p, 0, nil

@@ -122,7 +122,7 @@ func (s *socket) send(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
 		var n int
 		s.writes.Add(1)
-		n, err = s.Conn.Write(p[sent:min(len(p), sent+sendStep)])
+		n, err = s.step(p[sent:])
 		s.writes.Add(1)
 		sent += n
 		if s.meter != nil {
@@ -133,6 +133,15 @@ func (s *socket) send(p []byte) (sent int, err error) {
 		s.Conn.Close()
 	}
 	return sent, err
+}
+
+// step sends the start of p. TCP is offered all of it, since each write ends in a short packet and may wake the peer.
+// Its blocked writer is woken once half of unsentLimit is free, which is the same step.
+func (s *socket) step(p []byte) (int, error) {
+	if tcp, ok := s.Conn.(*nonblock.Conn); ok {
+		return tcp.WriteSome(p)
+	}
+	return s.Conn.Write(p[:min(len(p), sendStep)])
 }
 
 // gather holds back the next writes, of about size bytes in all, until sendGathered.

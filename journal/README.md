@@ -417,3 +417,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [732. Polling through an import](732-polling-through-an-import.md). It meets the three aims that were missed, at three times the time that it saves; left out.
 - [710. What is slow at a thousand nodes](710-what-is-slow-at-a-thousand-nodes.md). The hosts, and a lone site that crowded a few stores.
 - [711. Silence in a storm](711-silence-in-a-storm.md). Late heartbeats send word through a follower.
+- [750. What a relay's byte costs](750-what-a-relays-byte-costs.md). Lanes and counted blocks bring it from 1.35 s a GB to 1.15; TLS and TCP alone take 0.74.
+- [751. The goals for bytes, row by row](751-the-goals-for-bytes-row-by-row.md). Which are met, and how well each miss is understood.

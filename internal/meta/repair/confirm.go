@@ -73,7 +73,7 @@ func (r *Repairer) hearFrom(ctx context.Context, id uint32) error {
 		if err != nil || s.State != catalog.Up || !r.primary.Sites().Has(s.Site) {
 			return err
 		}
-		if h, _ := r.heartbeats.last(s); h.heard > began+watchEvery && h.incarnation == s.Incarnation && !h.failing {
+		if h, _ := r.heartbeats.last(s); h.firstHand > began+watchEvery && h.incarnation == s.Incarnation && !h.failing {
 			return nil
 		}
 		if !asked {

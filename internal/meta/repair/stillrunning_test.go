@@ -3,6 +3,8 @@ package repair
 import (
 	"testing"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func TestWordOfAStoreRenewsOnlyASoundHeartbeatOfTheSameIncarnation(t *testing.T) {
@@ -25,4 +27,17 @@ func TestWordOfAStoreRenewsOnlyASoundHeartbeatOfTheSameIncarnation(t *testing.T)
 			t.Errorf("%s: it counts as heard at %v", name, heard)
 		}
 	}
+}
+
+func TestX5000WordThatArrivesAfterAStoresDeathDoesNotVouchForIt(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "saved unasked", north1, south1)
+		time.Sleep(downAfter) // for its first heartbeat
+		store := g.repairer.clusterState.Load().stores[south1]
+		g.power(false, south1)
+		time.AfterFunc(time.Second, func() { g.repairer.StillRunning(store.Name, store.Incarnation) }) // a follower held it up
+		if g.must(g.repairer.AskStores(g.Context(), file)); g.state(south1) != wire.StoreInfo_DOWN {
+			g.Errorf("the dead store is still %v", g.state(south1))
+		}
+	})
 }

@@ -82,6 +82,7 @@ type heartbeats struct {
 
 type heartbeat struct {
 	heard       time.Duration // the last time with a sound disk
+	firstHand   time.Duration // likewise, but not by word that a follower passed on, and may have held up
 	recorded    time.Duration
 	incarnation uint64 // zero until it is known
 	room        catalog.Room
@@ -108,7 +109,7 @@ func (all *heartbeats) hear(name string, site int, now time.Duration, incarnatio
 			all.back[site] = now
 		}
 		all.sites[site] = time.Now()
-		*h = heartbeat{heard: now, recorded: h.recorded, incarnation: incarnation, room: room}
+		*h = heartbeat{heard: now, firstHand: now, recorded: h.recorded, incarnation: incarnation, room: room}
 	})
 }
 

@@ -104,6 +104,20 @@ func TestABlobTakesLanesOnBothHopsAndCrossesOnce(t *testing.T) {
 	})
 }
 
+func TestALoneWritersShortBlobsKeepToOneConnection(t *testing.T) {
+	r, first, second := newRigWithLanes(t)
+	r.earnLanes(first)
+	r.earnLanes(second)
+	r.eventually("three saves on one connection for each hop", func() bool { // a retry may take another
+		first.carrying(inward)
+		second.carrying(inward)
+		for range 3 {
+			r.save(random(3 << 20))
+		}
+		return len(first.carrying(inward)) == 1 && len(second.carrying(inward)) == 1
+	})
+}
+
 func TestReadsTakeLanes(t *testing.T) {
 	r, first, _ := newRigWithLanes(t)
 	data := random(long)

@@ -106,4 +106,13 @@ func (l *lanes) take() *lane {
 	return best
 }
 
+// takeForUpload returns the bulk connection if that is idle, and otherwise a lane.
+// So a lone writer's files all begin on one connection, whose window is wide by the second.
+func (l *lanes) takeForUpload() *lane {
+	if l.bulk.load.CompareAndSwap(0, 1) {
+		return &l.bulk
+	}
+	return l.take()
+}
+
 func (l *lane) release() { l.load.Add(-1) }

@@ -160,7 +160,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 		header.Ticket = rand.Uint64()
 	}
 	s := &Stream{op: op, to: to, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	s.lane, s.spread = op.peer.lanes.take(), spread{op: op, fail: fail, ticket: header.Ticket}
+	s.lane, s.spread = op.peer.lanes.takeForUpload(), spread{op: op, fail: fail, ticket: header.Ticket}
 	if s.parts, err = s.lane.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -17,6 +18,7 @@ type spread struct {
 	fail   context.CancelCauseFunc // ends op
 	ticket uint64                  // zero if the store may not know of lanes
 
+	sent    uint64
 	opened  [wire.MaxLanes]bool
 	count   int32
 	free    chan *laneStream
@@ -35,8 +37,8 @@ func (s *spread) send(part Part) (any, error) {
 		return part.lent(), nil
 	}
 	lanes.carried(part.Bytes.Len())
-	width := lanes.width()
-	if s.ticket == 0 || width == 0 {
+	width := min(lanes.width(), lanesFor(s.sent))
+	if s.sent += uint64(part.Bytes.Len()); s.ticket == 0 || width == 0 {
 		return part.lent(), nil
 	}
 	l := s.open(width)
@@ -52,6 +54,15 @@ func (s *spread) send(part Part) (any, error) {
 	}
 	l.parts <- part.lent()
 	return &wire.UploadPart{Lane: l.number}, nil
+}
+
+// lanesFor returns how many lanes an upload may use once it has sent so much. A lane that carries only a part
+// now and then never widens its window, and the upload waits for its slowest. See journal/781-a-lone-writer-and-cold-lanes.md.
+func lanesFor(sent uint64) int {
+	if sent < 2*sizes.FirstWindow {
+		return 0
+	}
+	return int(min(sent/sizes.FirstWindow, wire.MaxLanes))
 }
 
 // open returns a stream on a lane that has had none, or nil.

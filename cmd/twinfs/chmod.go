@@ -34,7 +34,7 @@ if it is one of the paths. A mode that begins with a dash goes after --.`,
 		Args:    argCount(2, -1),
 	}
 	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w; write -R for a whole tree, and -- before a mode that begins with a dash, or see `%s --help`", err, cmd.CommandPath())
+		return fmt.Errorf("%w; write -- before a mode that begins with a dash, and -R for a whole tree, or see `%s --help`", err, cmd.CommandPath())
 	})
 	r := &rightsChange{leading: 1, follows: func() bool { return true }}
 	r.prepare = func(_ context.Context, args []string) (rights.Change, error) {

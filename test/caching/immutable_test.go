@@ -112,6 +112,15 @@ func TestATreeIsFrozenWithWhatWasWrittenBehindAndNotUnderAWriter(t *testing.T) {
 	}
 }
 
+func TestX5100AFileThatMknodMadeHasNoWriter(t *testing.T) {
+	gridtest.Long(t)
+	g := start(t)
+	top := g.Mount(centre) + "/env"
+	must(t, errors.Join(os.Mkdir(top, 0o755), unix.Mknod(top+"/marker", unix.S_IFREG|0o644, 0)))
+	c := g.Client(gridtest.North)
+	gridtest.Eventually(t, "the tree to be frozen", func() error { return c.Freeze(t.Context(), "/env") })
+}
+
 func TestX4830AStoreToAMappingThatWasUntouchedWhenItsTreeFrozeFails(t *testing.T) {
 	gridtest.Long(t)
 	g := start(t)

@@ -70,7 +70,9 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 	if !opens { // or else the OPEN notes it
 		fs.doubts.noteCurrent(c, n.Ino)
 	}
-	if made.call.Number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
+	if made.call.Number == unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
+		made.Abandon() // which ends the lease that was for an OPEN
+	} else {
 		made.answered = time.Now()
 		n.made.Store(made)
 	}

@@ -44,15 +44,24 @@ func (p placement) avoids(s *wire.StoreInfo) bool { return slices.Contains(p.not
 // could be used are full, and otherwise with Unreachable. If the first store to be
 // avoided is at the other site, the choice is among those that it forwards to.
 func (c *Client) Pick(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
+	return c.pickForRepair(ctx, placement{site: site, not: not})
+}
+
+// PickSound is Pick without its last resort: a store that seems to be full, stalled or not up.
+func (c *Client) PickSound(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
+	return c.pickForRepair(ctx, placement{site: site, not: not, onlyGood: true})
+}
+
+func (c *Client) pickForRepair(ctx context.Context, want placement) (*wire.StoreInfo, error) {
 	l, err := c.listing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	window := rand.IntN(anyWindow)
-	if len(not) > 0 && l.byID[not[0]] != nil && int(l.byID[not[0]].Site) != site {
-		window = l.partners(l.byID[not[0]], site)
+	want.window = rand.IntN(anyWindow)
+	if not := want.not; len(not) > 0 && l.byID[not[0]] != nil && int(l.byID[not[0]].Site) != want.site {
+		want.window = l.partners(l.byID[not[0]], want.site)
 	}
-	return c.pick(l, placement{site: site, window: window, not: not})
+	return c.pick(l, want)
 }
 
 func (c *Client) ownWindow() int {

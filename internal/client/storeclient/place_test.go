@@ -71,6 +71,9 @@ func TestPlacementPassesOverUnfitStores(t *testing.T) {
 	if chosen, _ := place(placement{size: 100, not: []uint32{0}}); len(chosen) != 3 || chosen[1]*chosen[5]*chosen[6] == 0 {
 		t.Errorf("with no good store, chose %v", chosen)
 	}
+	if chosen, err := place(placement{size: 100, not: []uint32{0}, onlyGood: true}); err == nil {
+		t.Errorf("where only a good store would do, chose %v", chosen)
+	}
 	if _, err := place(placement{size: 100, refused: []uint32{0, 1, 5}}); !errors.Is(err, wire.NoSpace) {
 		t.Errorf("with the site full, got %v", err)
 	}

@@ -79,6 +79,7 @@ type Primary interface {
 type storeClient interface {
 	Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error)
 	Pick(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error)
+	PickSound(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error)
 	Close() error
 }
 

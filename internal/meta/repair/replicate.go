@@ -207,11 +207,7 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	for _, store := range slices.Concat(p.picked[1-site], p.picked[site]) {
 		not = append(not, store.Id)
 	}
-	slow := p.clusterState.slowAt(site)
-	store, err := p.client.Pick(ctx, site, slices.Concat(not, slow)...)
-	if err != nil && len(slow) > 0 {
-		store, err = p.client.Pick(ctx, site, not...)
-	}
+	store, err := p.pickPrompt(ctx, site, not)
 	if err != nil {
 		p.spent[site], p.err = true, cmp.Or(p.err, error(noTarget{err}))
 		return false

@@ -252,14 +252,26 @@ func (g *rig) ReliesOn(id uint64, _ uint32, _ time.Duration) bool {
 
 func (g *rig) Close() error { return nil }
 
-func (g *rig) Pick(_ context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
+// Pick offers a full store if there is no other, as a real client does, since its listing may lag.
+func (g *rig) Pick(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
+	if store, err := g.PickSound(ctx, site, not...); err != wire.NoSpace {
+		return store, err
+	}
+	return g.pick(site, not, true)
+}
+
+func (g *rig) PickSound(_ context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
+	return g.pick(site, not, false)
+}
+
+func (g *rig) pick(site int, not []uint32, evenFull bool) (*wire.StoreInfo, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if time.Now().Before(g.connectsAt) {
 		return nil, wire.Unreachable
 	}
 	for _, i := range rand.Perm(3) {
-		if id := uint32(1 + 3*site + i); !slices.Contains(not, id) && !g.disks[id].off && !g.disks[id].full {
+		if id := uint32(1 + 3*site + i); !slices.Contains(not, id) && !g.disks[id].off && (evenFull || !g.disks[id].full) {
 			return &wire.StoreInfo{Id: id}, nil
 		}
 	}
@@ -347,6 +359,9 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 	for _, item := range slices.Concat(cmd.Replicate, cmd.Put) {
 		name := catalog.BlobName{Ino: item.Ino, ID: catalog.IDOf(item.Blob.Id)}
 		data, err := g.fetch(item.Blob)
+		if d.full {
+			err = wire.NoSpace
+		}
 		if err != nil {
 			fail(err)
 			continue

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"context"
+	"slices"
+
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/lag"
@@ -26,6 +29,16 @@ func (sc *clusterState) slowAt(site int) (stores []uint32) {
 		}
 	}
 	return stores
+}
+
+// pickPrompt passes over a slow store for a sound one, but not for one that is full or stalled.
+func (p *planner) pickPrompt(ctx context.Context, site int, not []uint32) (*wire.StoreInfo, error) {
+	if slow := p.clusterState.slowAt(site); len(slow) > 0 {
+		if store, err := p.client.PickSound(ctx, site, slices.Concat(not, slow)...); err == nil {
+			return store, nil
+		}
+	}
+	return p.client.Pick(ctx, site, not...)
 }
 
 // needsSlowSource reports whether some site has a blob on slow stores alone. A copy is read from the near site if it can be.

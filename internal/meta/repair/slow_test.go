@@ -105,7 +105,7 @@ func TestX4933OnlyTheCopiesThatNeedASlowStoreWaitForIt(t *testing.T) {
 	})
 }
 
-func TestASlowStoreTakesTheCopiesThatNoOtherCan(t *testing.T) {
+func TestX5101ASlowStoreTakesTheCopiesThatNoOtherCan(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.setSites(northOnly)
 		g.write(file, "data", north1, north2)

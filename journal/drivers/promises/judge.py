@@ -138,8 +138,8 @@ def spoils(calls, events):
             if len(sure) > 8:
                 lies = {"lost": [t for t in call["value"] if t != sure[0]], "doubled": call["value"] * 2, "reordered": call["value"][::-1]}
         elif call["op"] == "see" and all(c["t0"] > call["t1"] or ok(c) and c["t1"] < call["t0"] for c in ops["set"][-200:]):
-            past = ["absent", *(c["value"] for c in ops["set"] if c["t1"] < call["t0"])]
-            lies = {"damaged": "torn", **{"old": value for value in past if value != call["value"]}}
+            past = [value for value in ("absent", *(c["value"] for c in ops["set"] if c["t1"] < call["t0"])) if value != call["value"]]
+            lies = {"damaged": "torn", **({"old": past[-1]} if past else {})}
         elif call["op"] == "hold":
             lies = {"changed": "open"}
         elif call["op"] == "lock" and call["value"] > 3:
@@ -174,7 +174,7 @@ def report(record):
     print("calls:", dict(collections.Counter(map(family, calls))))
     print("results:", dict(collections.Counter(c["result"] for c in calls)), "flagged:", sum(bool(c.get("stale")) and not c["final"] for c in calls))
     print("episodes:", *(e["name"] for e in judge.episodes))
-    print("notes:", *({k: v for k, v in e.items() if k not in ("t", "wall")} for e in events if e["event"] in ("handed over", "metrics", "atimes")))
+    print("notes:", *({k: v for k, v in e.items() if k not in ("t", "wall")} for e in events if e["event"] in ("handed over", "metrics", "atimes", "spool", "seconds until")))
     print("faults that failed:", [(e["args"], e["error"]) for e in events if e["event"] == "lab" and e["error"] and "rot" not in e["args"]])
     count = {grade: sum(len(found) for kind, found in kinds.items() if kind[0] == grade) for grade in (WRONG, ERROR)}
     print(f"promises: {count[WRONG]} wrong answers, {count[ERROR]} errors or flags that no fault allows; {len(calls)} calls,",

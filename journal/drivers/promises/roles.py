@@ -15,7 +15,17 @@ import re
 import subprocess
 import zlib
 
-from doors import Failure, Mount, close_quietly, exchange, name_of, open_door, punch_hole, read_all, write_all
+from doors import (
+    Failure,
+    Mount,
+    close_quietly,
+    exchange,
+    name_of,
+    open_door,
+    punch_hole,
+    read_all,
+    write_all,
+)
 from grid import now, sleep
 
 USERS = {"root": 0, "ada": 7001, "bob": 7002, "eve": 7003}

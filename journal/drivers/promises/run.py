@@ -19,10 +19,25 @@ import tempfile
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[3] / "test/audit"))
 
+import aimed
 import faults
 import judge
 from episodes import EPISODES
-from grid import NORTH, SERVERS, SITES, SOUTH, Child, Grid, Trouble, end_with_parent, metas, now, sleep, stores, watch_host
+from grid import (
+    NORTH,
+    SERVERS,
+    SITES,
+    SOUTH,
+    Child,
+    Grid,
+    Trouble,
+    end_with_parent,
+    metas,
+    now,
+    sleep,
+    stores,
+    watch_host,
+)
 from roles import RANKS, RECORD, RECORDS, USERS, Client, Stop, contents, digest
 
 CENTRE = {"centre-a": ["--site", NORTH], "centre-b": ["--site", SOUTH, "--kernel-cache", "--cache-memory", "24MiB"]}
@@ -166,6 +181,8 @@ def load(grid, names, seconds):
 def check(grid, names, seconds):
     open_a_centre(grid)
     run(grid, prepare)
+    for story in aimed.STORIES:
+        run(grid, aimed.ask, story)
     grid.must("quota", "set", "project", "/audit/project", "--scratch", "--bytes", "50GiB")
     grid.thawed_inode = os.stat(grid.mounts[N] + "/audit/frozen/tree").st_ino
     load(grid, names, seconds)

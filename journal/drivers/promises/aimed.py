@@ -7,7 +7,7 @@ import subprocess
 import threading
 
 from doors import Failure, name_of, open_door
-from grid import NORTH, SOUTH, now, sleep
+from grid import NORTH, SOUTH, now, sleep, stores
 from roles import USERS, Client, contents, identify
 
 STORIES = []
@@ -90,14 +90,17 @@ def a_spool_rots(t):
     """The close fails, or the file is right."""
     door, data, pid = open_door(t.grid, SOUTH + "-mount"), contents("spooled", 96 << 20), t.grid.processes()[SOUTH + "-mount"]["pid"]
     fd, flipped = os.open(door.path(t.top + "/file"), os.O_WRONLY | os.O_CREAT), 0
-    for at in range(len(data) - (1 << 19), -1, -(1 << 19)):
-        os.pwrite(fd, data[at:at + (1 << 19)], at)
+    for at in t.dice.sample(range(0, len(data), 1 << 16), len(data) >> 16):
+        os.pwrite(fd, data[at:at + (1 << 16)], at)
     for link in glob.glob(f"/proc/{pid}/fd/*"):
         if outcome(os.readlink, link) == "ok" and os.readlink(link).startswith(t.grid.folder) and os.path.isfile(link) and os.path.getsize(link) > 8 << 20:
             with open(link, "r+b", buffering=0) as spool:
                 for at in range(12345, os.path.getsize(link), 1 << 20):
                     flipped += os.pwrite(spool.fileno(), bytes([os.pread(spool.fileno(), 1, at)[0] ^ 1]), at)
+    for command in "kill", "start":  # so that the upload begins again, from the spool
+        t.grid.lab(command, *stores(NORTH), *stores(SOUTH))
     closed = outcome(os.close, fd)
+    t.grid.healthy()
     t.grid.note("spool", flipped=flipped, close=closed)
     t.expect("contents", closed != "ok" or identify(t.door.get(t.top + "/file")[0]) == "spooled", True)
 
@@ -105,13 +108,12 @@ def a_spool_rots(t):
 @story
 def containers_reach_no_further(t):
     t.shell("mkdir bound; echo x > bound/f")
-    bound = "mount --bind bound /mnt; cd /; twinfs cat /mnt/f"
+    bound = f"mount --bind bound /mnt; cd /; mount -t tmpfs none {t.grid.mounts['centre-a']}; twinfs cp /mnt/f -"
     t.expect("on the host's network", t.shell(f"unshare -Urm sh -ec '{bound}'"), "x")
-    t.expect("with a part and its own network", t.shell(f"unshare -Urmn sh -ec 'mount --bind bound /mnt; cd /; umount -l {t.grid.mounts['centre-a']} || "
-                                                        f"mount -t tmpfs none {t.grid.mounts['centre-a']}; twinfs cat /mnt/f'") == "x", False)
+    t.expect("with its own network", t.shell(f"unshare -Urmn sh -ec '{bound} 2>&1 | grep -o trust-containers'"), "trust-containers")
     t.door.save(t.top + "/roots", b"secret")
     os.chmod(t.door.path(t.top + "/roots"), 0o600)
-    t.expect("its root is only its user", "denied" in t.shell("unshare -Urn twinfs cat ./roots").lower(), True)
+    t.expect("its root is only its user", "denied" in t.shell("unshare -Urn twinfs cp ./roots -").lower(), True)
 
 
 @story
@@ -126,11 +128,12 @@ def saving(t, wanted, seconds):
     """Keeps saving until the status is as wanted, and returns how long that took."""
     began, done = now(), threading.Event()
 
-    def save():
-        while not done.wait(0.05):
-            t.publish(f"{t.top}/{threading.get_ident()}", 400_000)
+    def save(door):
+        client = Client(t.grid, door, "root", f"saver{threading.get_native_id()}")
+        while not done.wait(0.1):
+            client.publish(f"{t.top}/{client.name}", 100_000)
 
-    savers = [threading.Thread(target=save) for _ in range(4)]
+    savers = [threading.Thread(target=save, args=[door]) for door in t.grid.clients * 2 if not door.startswith("centre")]
     for saver in savers:
         saver.start()
     status = t.grid.until(wanted, seconds)
@@ -145,7 +148,7 @@ def slow_machines_are_noticed(t):
     """These are times, and hold only if the other servers have processors to spare. So they are noted, and not judged."""
     store, primary = NORTH + "-store2", t.grid.status()["primary"]
     t.grid.lab("slow", store, "--disk-sync", "200ms")
-    named = saving(t, lambda status: any(node["name"] == store and (node.get("slow") or node["state"] == "slow") for node in status["nodes"]), 20)
+    named = saving(t, lambda status: any(node["name"] == store and node.get("slow") for node in status["nodes"]), 20)
     t.grid.lab("slow", store)
     t.grid.lab("slow", primary, "--stolen", "0.7")
     moved = saving(t, lambda status: status.get("primary") not in (None, "", primary), 25)

@@ -58,7 +58,9 @@ def stores_are_slow_and_a_site_dies(s):
 @episode
 def the_primary_is_starved(s):
     with slow(s, [s.primary], ["--stolen", "0.7"]):
-        s.grid.note("handed over", done=bool(s.grid.until(lambda status: status.get("primary") not in (None, "", s.primary), 20)))
+        done = bool(s.grid.until(lambda status: status.get("primary") not in (None, "", s.primary), 20))
+        shares = {n: round(s.grid.metric(n, "twinfs_withheld_share"), 2) for site in SITES for n in metas(site)}
+        s.grid.note("handed over", done=done, withheld=shares)
         sleep(2)
 
 
@@ -112,10 +114,11 @@ def the_centre_loses_a_path(s):
 
 @episode
 def a_disk_rots(s):
-    """Always at one site, so that no block loses both copies."""
-    s.rot(s.dice.choice(stores(SITES[s.grid.seed % 2])), 25)
+    """What no reader has met is then found by fsck. Otherwise a later episode could take the only sound copy."""
+    s.rot(s.store, 25)
     s.rot(s.dice.choice(s.grid.relays), 15)
     sleep(4)
+    s.grid.cli("fsck", "--verify", timeout=300)
 
 
 @episode

@@ -188,7 +188,6 @@ def check(grid, names, seconds):
     load(grid, names, seconds)
     run(grid, read_cold_files)
     grid.note("metrics", overtaken_at_the_sites=sum(grid.metric(name, "twinfs_mount_overtaken_total") for name in (N, S)))
-    grid.cli("fsck", "--verify", timeout=300)  # finds what has rotted
     if not grid.healthy() or (fsck := grid.cli("fsck", "--verify", "--json", timeout=300)).returncode and b'"damaged":true' in fsck.stdout:
         grid.note("violation", what="the grid is not healthy, or fsck finds damage", evidence=grid.cli("fsck", "--verify").stdout.decode()[-900:])
     check_atimes(grid)

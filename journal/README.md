@@ -420,3 +420,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [750. What a relay's byte costs](750-what-a-relays-byte-costs.md). Lanes and counted blocks bring it from 1.35 s a GB to 1.15; TLS and TCP alone take 0.74.
 - [751. The goals for bytes, row by row](751-the-goals-for-bytes-row-by-row.md). Which are met, and how well each miss is understood.
 - [781. A lone writer, and cold lanes](781-a-lone-writer-and-cold-lanes.md). Files of 1 to 4 MiB took twice as long as in 0.4.0, with default TCP.
+- [770. Checking the promises of 0.5.0](770-checking-the-promises-of-0.5.0.md). The old finds again, and a record of ordinary users' calls among slow machines.

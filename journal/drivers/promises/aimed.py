@@ -87,10 +87,10 @@ def times_are_those_of_writes(t):
 
 @story
 def a_spool_rots(t):
-    """The close fails, or the file is right."""
+    """The close fails, or the file is right. Scattered writes would not do: the stores have confirmed those by the time of the last."""
     door, data, pid = open_door(t.grid, SOUTH + "-mount"), contents("spooled", 96 << 20), t.grid.processes()[SOUTH + "-mount"]["pid"]
     fd, flipped = os.open(door.path(t.top + "/file"), os.O_WRONLY | os.O_CREAT), 0
-    for at in t.dice.sample(range(0, len(data), 1 << 16), len(data) >> 16):
+    for at in range(0, len(data), 1 << 16):
         os.pwrite(fd, data[at:at + (1 << 16)], at)
     for link in glob.glob(f"/proc/{pid}/fd/*"):
         if outcome(os.readlink, link) == "ok" and os.readlink(link).startswith(t.grid.folder) and os.path.isfile(link) and os.path.getsize(link) > 8 << 20:

@@ -78,8 +78,17 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if !o.Exclusive {
 		create.Replace = wire.Create_OVERWRITE
 	}
-	if r, err = takeInHand(r); err != nil {
-		return nil, err
+	if f, size := smallFile(r); f != nil {
+		if start, cannot := f.Seek(0, io.SeekCurrent); cannot == nil {
+			defer func() {
+				if err != nil { // the caller may mend what was wrong with the name, and give the same file again
+					_, _ = f.Seek(start, io.SeekStart) // that fails only once it is closed
+				}
+			}()
+			if r, err = takeInHand(f, size); err != nil {
+				return nil, err
+			}
+		}
 	}
 	begun, atHand := create.CloneVT(), isAtHand(r)
 	if atHand { // so nothing is asked about the old file, which would take longer than an upload in vain
@@ -120,8 +129,8 @@ func isAtHand(r io.Reader) bool {
 	return false
 }
 
-// takeInHand reads the whole of a small file, so that it is at hand. It returns any other reader as it is.
-func takeInHand(r io.Reader) (io.Reader, error) {
+// smallFile returns r and its size, if it is a small regular file that can seek, and otherwise nil.
+func smallFile(r io.Reader) (io.ReadSeeker, int64) {
 	const most = 1 << 20
 	var info fs.FileInfo
 	var err error
@@ -131,12 +140,18 @@ func takeInHand(r io.Reader) (io.Reader, error) {
 	case *File:
 		info, err = f.Stat()
 	default:
-		return r, nil
+		return nil, 0
 	}
-	if err != nil || !info.Mode().IsRegular() || info.Size() > most {
-		return r, nil
+	f, seeks := r.(io.ReadSeeker)
+	if !seeks || err != nil || !info.Mode().IsRegular() || info.Size() > most {
+		return nil, 0
 	}
-	held := make([]byte, max(0, info.Size())+1)
+	return f, max(0, info.Size())
+}
+
+// takeInHand reads the whole of a small file, so that it is at hand.
+func takeInHand(r io.Reader, size int64) (io.Reader, error) {
+	held := make([]byte, size+1)
 	for n := 0; n < len(held); {
 		more, err := r.Read(held[n:])
 		if n += more; err == io.EOF {

@@ -49,7 +49,12 @@ func testPutFromFiles(t trial) {
 		ofAnother, errAnother := t.far.Open(t.ctx, "source")
 		t.must(errLocal, errGrid, errAnother)
 		for _, from := range []io.ReadSeekCloser{local, onGrid, ofAnother} {
-			t.must(errOf(from.Seek(skip, io.SeekStart)), t.near.Put(t.ctx, "copy", from, client.PutOptions{}))
+			// A program that mends such a failure and tries again must not save an empty file.
+			t.must(errOf(from.Seek(skip, io.SeekStart)))
+			t.fails(t.near.Put(t.ctx, "missing/copy", from, client.PutOptions{}), fs.ErrNotExist)
+			t.must(t.near.Mkdir(t.ctx, "copy", 0o755))
+			t.fails(t.near.Put(t.ctx, "copy", from, client.PutOptions{}), syscall.EISDIR)
+			t.must(t.near.Remove(t.ctx, "copy"), t.near.Put(t.ctx, "copy", from, client.PutOptions{}))
 			t.holds("copy", string(data[skip:]))
 			if at, err := from.Seek(0, io.SeekCurrent); at != int64(size) || err != nil {
 				t.Errorf("a %T of %d bytes was left at %d (%v)", from, size, at, err)

@@ -117,10 +117,12 @@ func planMoveInto(ctx context.Context, cmd *cobra.Command, c *client.Client, sou
 		}
 		taken[target(source)] = source
 	}
-	names := slices.Clone(sources)
+	// Unless the way to the directory is plain, a move may change that way, and nothing shows which sources are inside.
+	names, plain := slices.Clone(sources), len(sources) == 1 || plainly(ctx, c, dir) != nil
 	for i, source := range sources {
-		below, inside := strings.CutPrefix(path.Clean(gridPath(source)), strings.TrimRight(dir, "/")+"/")
-		if top, _, _ := strings.Cut(below, "/"); inside && taken[target(top)] != "" { // another source is to take the place of a directory above it
+		below, inside := strings.CutPrefix(path.Clean(gridPath(source)), strings.TrimRight(path.Clean(dir), "/")+"/")
+		top, _, _ := strings.Cut(below, "/")
+		if !plain || inside && taken[target(top)] != "" { // another source is to take the place of a directory above it
 			names[i] = ""
 		}
 	}

@@ -34,9 +34,10 @@ type failures struct {
 
 var generalFailures = []error{client.ErrUnknownOutcome, client.ErrReadOnly, client.ErrUnreachable, client.ErrStale, wire.Unauthorized}
 
-// note takes the outcome of one path. Of those that were under way when the command had to end, only an unknown one needs telling.
+// note takes the outcome of one path. Of those that were under way when the command had to end, only the unknown ones need telling,
+// and none if it was interrupted.
 func (f *failures) note(err error) {
-	if err == nil || f.ended.Load() && (!errors.Is(err, client.ErrUnknownOutcome) || errors.Is(f.last, client.ErrUnknownOutcome)) {
+	if err == nil || f.ended.Load() && (!errors.Is(err, client.ErrUnknownOutcome) || f.cmd.Context().Err() != nil) {
 		return
 	}
 	if f.last != nil {

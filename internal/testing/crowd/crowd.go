@@ -69,42 +69,43 @@ func centreName(i int) string { return fmt.Sprintf("crowd-centre%d", i) }
 // userNumber returns a user's number, in the grid and at their centre.
 func userNumber(user int) uint32 { return uint32(100_000 + user) }
 
-// Enrol adds the centres and the users, through an administrator's Router, unless the last user is there already.
+// Enrol adds the centres and the users, through an administrator's Router. Several crowds may do so at once.
+// The last user is added last, so a crowd that finds that one may begin.
 func (c *Crowd) Enrol(ctx context.Context, admin *metaclient.Router) error {
-	change := func(change *wire.AccountChange) error {
+	ensure := func(change *wire.AccountChange) error {
 		_, err := admin.Do(ctx, &wire.Request{Op: &wire.Request_AccountChange{AccountChange: change}})
+		if errors.Is(err, wire.Exists) {
+			return nil
+		}
 		return err
 	}
 	for i := range c.Centres {
-		err := change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: centreName(i)}}})
-		if err != nil && !errors.Is(err, wire.Exists) {
+		if err := ensure(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: centreName(i)}}}); err != nil {
 			return err
 		}
 	}
 	add := func(i int) error {
-		err := change(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: userName(i), Uid: userNumber(i)}}})
+		err := ensure(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: userName(i), Uid: userNumber(i)}}})
 		if err != nil || c.Centres == 0 {
 			return err
 		}
 		mapping := &wire.AccountChange_Map{Centre: centreName(i % c.Centres), Name: userName(i), Local: userNumber(i)}
-		return change(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: mapping}})
+		return ensure(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: mapping}})
 	}
-	if err := add(c.Users - 1); errors.Is(err, wire.Exists) {
-		return nil
-	} else if err != nil {
+	last := &wire.AccountQuery{Table: wire.AccountQuery_USERS, Names: []string{userName(c.Users - 1)}}
+	found, err := admin.Do(ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: last}})
+	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(enrolAtOnce)
-	for i := range c.Users - 1 {
-		group.Go(func() error {
-			if err := add(i); !errors.Is(err, wire.Exists) {
-				return err
-			}
-			return nil
-		})
+	for i := 0; i < c.Users-1 && len(found.GetAccount().GetUsers()) == 0; i++ {
+		group.Go(func() error { return add(i) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return add(c.Users - 1)
 }
 
 // Connected returns how many clients have opened their sessions.

@@ -189,6 +189,9 @@ func BenchmarkThePrimary(b *testing.B) {
 	b.ReportMetric(1e6*(sequencerAfter-sequencer)/float64(b.N), "sequencer-µs")
 	b.ReportMetric(1e6*(followersAfter-followers)/float64(b.N), "followers-µs")
 	b.ReportMetric(quantile(slices.Concat(waits...), 0.99), "p99-ms")
+	for _, outcome := range []string{"repeated", "overtaken"} {
+		b.ReportMetric(100*g.Metric(primary, fmt.Sprintf("twinfs_runs_ahead_total{outcome=%q}", outcome))/float64(b.N+*writers), outcome+"-%")
+	}
 	if err := profiling.Wait(); err != nil {
 		b.Fatal(err)
 	}

@@ -35,7 +35,7 @@ The whole run took 55 minutes, of which about five waited for the test that hung
 ## What is left, likeliest gain first
 
 1. **The grid is [slower at 1,005 nodes](681-three-failures-before-0.5.0.md) than 0.3.0 was,** on other hosts. Run 0.4.0 and this build on the same ones. X4933 and X4934 are from there.
-2. [X4930](bugs/X4930-a-long-queue-wastes-every-run-ahead.md) has a plain cure to try.
+2. [X4930](bugs/X4930-a-long-queue-wastes-every-run-ahead.md) has since been [cured](720-running-ahead-near-the-head.md).
 3. X4481 and X4802 have no test that forces them, nor do X4930 to X4934.
 4. Nobody but their authors has read the fixes of X4872, X4910, X4880 to X4882 or X4895, or these changed tests: the races of crowds that count early look-ups, and the stories of hand-overs.
    Large repeats, first hops and lock summonses have not run beside 0.4.0. The simulation reaches neither a lapsed place in a lock's queue nor `twinfs cp` through a mount.

@@ -421,3 +421,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [751. The goals for bytes, row by row](751-the-goals-for-bytes-row-by-row.md). Which are met, and how well each miss is understood.
 - [781. A lone writer, and cold lanes](781-a-lone-writer-and-cold-lanes.md). Files of 1 to 4 MiB took twice as long as in 0.4.0, with default TCP.
 - [770. Checking the promises of 0.5.0](770-checking-the-promises-of-0.5.0.md). The old finds again, and a record of ordinary users' calls among slow machines.
+- [720. Running ahead near the head of the queue, and renames](720-running-ahead-near-the-head.md). Overload no longer feeds itself in the sequencer.
+- [721. Repair goes round slow stores](721-repair-goes-round-slow-stores.md).

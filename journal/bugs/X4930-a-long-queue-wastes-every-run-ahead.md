@@ -4,5 +4,5 @@
 - **Showed,** in two runs of four: the rate fell from about 28,000 saves a second to 11,000, and stayed there for 3 and 6 s, until the load ended. In four of those seconds 75,729 runs ahead were repeated, and 346 stood. No save failed.
 - **Cause,** inferred from the counters and the code: a run ahead is thrown away once it is `namespace.MaxEarly` old, which is 250 ms. A queue that long therefore makes each change dearer, and so stays long: 8,448 requests at 19,000 a second wait 440 ms.
   There were also 1.7 requests for each file, and in the three slower runs an `open` took 57 to 130 ms on average. Why was not traced.
-- **Open.** Running ahead only the changes that are near the head of the queue should cure it. It was not tried.
-- **Test:** none.
+- **Fix:** [only the changes near their lanes' heads are run ahead](../720-running-ahead-near-the-head.md). On one machine a long queue repeated two thirds of its runs, and now repeats almost none.
+- **Test:** `TestX4930...` in `meta/primary`.

@@ -152,6 +152,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [1. `twinfs status`: whom it asks, and how it stays true](001-status.md). `twinfs status` asks every metadata server. What `twinfs status` says of saves and remedies is computed, and tested against the protocol.
 - [68. Every connection agrees on a version](068-protocol-versions.md). Every connection agrees on a version in its TLS handshake, and `status` shows who is refused.
 - [130. Retiring a protocol](130-retiring-a-protocol.md). One gate for all that the last release would misread.
+- [760. Upgrading to 0.5.0](760-upgrading-to-0.5.0.md). Busy grids of two older builds, and the disks of six.
 - [131. Passes](131-passes.md). A layout says what may be read, in place of a grant that says what may not.
 - [132. Changing the seal key](132-changing-the-seal-key.md). Three steps, in the credentials' files.
 - [31. Monitoring a grid without slowing it](031-monitoring.md). Metrics, the console and the audit log.

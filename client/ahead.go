@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -16,13 +17,16 @@ const (
 	aheadPage   = 256  // entries of each
 )
 
+// aheadLasts is how long a listing may wait for its turn. A walk can take hours, and a purge goes by the times that it shows.
+const aheadLasts = 10 * time.Second
+
 // ListingAhead returns a handle on the same directory, for one walk that goes down its tree in order of name, as
 // [io/fs.WalkDir] does. While one directory is listed, those that come next are fetched, so the walk does not wait
-// a round trip for each. A listing may therefore be as old as the walk. That goes for the directories that are opened
+// a round trip for each. A listing may therefore be up to ten seconds old. That goes for the directories that are opened
 // from the handle too. No more than so many levels are fetched, of which d is the first. Call stop when the walk has ended.
 func (d *Dir) ListingAhead(ctx context.Context, levels int) (walked *Dir, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	a := &lookahead{ctx: ctx, top: len(d.names), levels: levels}
+	a := &lookahead{ctx: ctx, top: len(d.names), levels: levels, lasts: aheadLasts}
 	walked = new(*d)
 	walked.ahead = a
 	return walked, func() {
@@ -37,6 +41,7 @@ func (d *Dir) ListingAhead(ctx context.Context, levels int) (walked *Dir, stop f
 type lookahead struct {
 	ctx         context.Context
 	top, levels int
+	lasts       time.Duration
 	fetches     sync.WaitGroup
 
 	mu     sync.Mutex
@@ -46,6 +51,7 @@ type lookahead struct {
 
 type firstPage struct {
 	of      *Dir
+	asked   time.Time
 	arrived chan struct{} // nil until it is asked for
 	reply   *wire.Reply   // nil if that failed
 	passed  bool          // the walk has left it out
@@ -62,7 +68,7 @@ func (a *lookahead) take(ctx context.Context, d *Dir) *wire.Reply {
 	i, found := a.position(d.names)
 	var taken *firstPage
 	for n, p := range a.coming[i:] {
-		if p.passed = n > 0 || !found || p.arrived == nil || !p.of.Same(d); !p.passed {
+		if p.passed = n > 0 || !found || p.arrived == nil || !p.of.Same(d) || time.Since(p.asked) >= a.lasts; !p.passed {
 			taken = p
 		}
 		if p.arrived != nil {
@@ -113,7 +119,7 @@ func (a *lookahead) fetchLocked() {
 		if a.held >= aheadHeld || a.ctx.Err() != nil {
 			return
 		} else if p.arrived == nil {
-			p.arrived = make(chan struct{})
+			p.asked, p.arrived = time.Now(), make(chan struct{})
 			a.held++
 			a.fetches.Go(func() { a.fetch(p) })
 		}

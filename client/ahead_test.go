@@ -51,6 +51,7 @@ func testListingAhead(t trial) {
 	// The second level is listed ahead, and the third is not. Nor is one directory taken for another of its name.
 	ahead, stop := t.far.ListingAhead(t.ctx, 2)
 	defer stop()
+	client.KeepAhead(ahead, math.MaxInt64)
 	tree := ahead.FS(t.ctx)
 	t.must(errOf(fs.ReadDir(tree, ".")))
 	client.AwaitAhead(ahead)
@@ -66,5 +67,14 @@ func testListingAhead(t trial) {
 		if got := strings.Join(names, " "); err != nil || got != c.want {
 			t.Errorf("%s has %q (%v), want %q", c.dir, got, err, c.want)
 		}
+	}
+
+	// One that has waited too long is asked for again.
+	t.must(errOf(fs.ReadDir(tree, ".")))
+	client.AwaitAhead(ahead)
+	client.KeepAhead(ahead, 0)
+	t.write("a/latest", "")
+	if entries, err := fs.ReadDir(tree, "a"); len(entries) != 4 || err != nil {
+		t.Errorf("a has %v (%v), want b, later, latest and skip", entries, err)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -26,3 +27,6 @@ func (r saveRefuser) Do(ctx context.Context, request *wire.Request) (*wire.Reply
 
 // AwaitAhead waits until the listings that are being fetched for a walk have come.
 func AwaitAhead(d *Dir) { d.ahead.fetches.Wait() }
+
+// KeepAhead sets how long the listings that are fetched for a walk may wait for their turns.
+func KeepAhead(d *Dir, lasts time.Duration) { d.ahead.lasts = lasts }

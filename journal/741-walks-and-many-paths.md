@@ -19,4 +19,4 @@ After a failure that ends the command, as at a read-only grid, up to 255 later p
 
 `find`, `ls -R` and `sum -r` print in order, so they cannot fork as `du` does. `Dir.ListingAhead` keeps the directories that have been seen and not reached, sorted by path, and fetches the first 128.
 A plain budget was rejected on paper: the top's far subdirectories would fill it, and the near ones below them would get none. So the window is by order, and the budget is eight times as large.
-A listing that failed is asked for again at its turn, and one that the walk passes over is dropped.
+A listing that failed, or is ten seconds old, is asked for again at its turn, and one that the walk passes over is dropped.

@@ -15,6 +15,11 @@ Look-ups change nothing, so a command makes them together and takes their answer
 The look-up only sorts the paths. Each change is made just as before, with its own look-ups and guards, so a wrong sorting can cost an order but no right.
 After a failure that ends the command, as at a read-only grid, up to 255 later paths may have been done.
 
+## The order is kept by default
+
+The same outcome is not enough, since others watch. `mv data DONE /out` could show the marker first, and `rm -r out out.lock` could free the lock and then delete what its next holder wrote.
+0.4.0 did neither. So changes go at once only with `--any-order`, which the purge in `find`'s help has. The times for changes to many paths, here and in 740, are with it; without it they are those from before.
+
 ## Walks
 
 `find`, `ls -R` and `sum -r` print in order, so they cannot fork as `du` does. `Dir.ListingAhead` keeps the directories that have been seen and not reached, sorted by path, and fetches the first 128.

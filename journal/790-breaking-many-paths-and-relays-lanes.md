@@ -12,7 +12,7 @@ All five came from reading. No random trial met one.
 | [X5092](bugs/X5092-a-purge-goes-by-an-old-listing.md) | `find` could judge a file by a listing as old as the walk. Fixed |
 | [X5091](bugs/X5091-mv-races-with-itself-through-a-link.md) | `mv` into a linked directory failed where moves in turn succeed. Fixed |
 | Of many unknown outcomes, only the first was told | Each is now. Ctrl-C prints one line |
-| Others can see `mv data DONE /out` in either order | Left, and listed under what breaks. To keep the order is to pay a round trip for each path |
+| Others can see `mv data DONE /out` in either order | At first it was only listed under what breaks. [The order is now kept](741-walks-and-many-paths.md#the-order-is-kept-by-default) |
 
 By reading, one more difference from taking paths in turn remains: when a quota has room for only some of the moves, chance picks which.
 

@@ -87,6 +87,7 @@ type rightsChange struct {
 func (r *rightsChange) complete(a *app, cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().BoolVarP(&r.recursive, "recursive", "R", false, "change all that is in a directory too")
 	asJSON := cmd.Flags().Bool("json", false, "print the totals as JSON")
+	offerAnyOrder(cmd)
 	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		change, err := r.prepare(ctx, args[:r.leading])
 		if err != nil {

@@ -39,7 +39,7 @@ For a mount's user, they are whole paths on that mount.
     -single-site                          a file that is not yet at both sites
     !, -not, -a, -o, ( )                  join tests
     -maxdepth N, -mindepth N              -print, -print0, -ls`,
-		Example: "  twinfs find /results -name '*.h5' -size +1G\n  twinfs find /scratch -type f -atime +30 -mtime +30 -print0 | xargs -0 twinfs rm\n" +
+		Example: "  twinfs find /results -name '*.h5' -size +1G\n  twinfs find /scratch -type f -atime +30 -mtime +30 -print0 | xargs -0 twinfs rm --any-order\n" +
 			"  twinfs find /results -single-site",
 	}
 	var f finder

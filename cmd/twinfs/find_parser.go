@@ -175,7 +175,7 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 	case "print", "print0", "ls":
 		return p.action(name)
 	case "delete", "exec":
-		err = errors.New("find changes nothing and runs nothing; give -print0, and pipe that to a command such as `xargs -0 twinfs rm`")
+		err = errors.New("find changes nothing and runs nothing; give -print0, and pipe that to a command such as `xargs -0 twinfs rm --any-order`")
 	default:
 		err = errNoSuchTest
 	}

@@ -56,11 +56,19 @@ func eachPath(cmd *cobra.Command, n int, do func(i int) error) error {
 	return f.last
 }
 
-// changeEach is eachPath for a change to each of the grid's paths, or to all below it if it walks. Those that cannot
-// affect one another are changed at once, so the outcome is that of taking them in turn. An empty path is taken alone.
+const anyOrderFlag = "any-order"
+
+// offerAnyOrder is for a command that calls changeEach. The switch saves two or more round trips for each path, and suits a purge.
+// It is off because others can see the order: `rm -r out out.lock` must not free the lock first. See journal/741-walks-and-many-paths.md.
+func offerAnyOrder(cmd *cobra.Command) {
+	cmd.Flags().Bool(anyOrderFlag, false, "take hundreds of paths at once; others may then see a later one done first")
+}
+
+// changeEach is eachPath for a change to each of the grid's paths, or to all below it if it walks. With --any-order, those that
+// cannot affect one another are changed at once, so the outcome is that of taking them in turn. An empty path is taken alone.
 func changeEach(ctx context.Context, cmd *cobra.Command, c *client.Client, names []string, walks bool, do func(i int) error) error {
-	if len(names) == 1 {
-		return do(0)
+	if anyOrder, _ := cmd.Flags().GetBool(anyOrderFlag); !anyOrder || len(names) == 1 {
+		return eachPath(cmd, len(names), do)
 	}
 	f, run, first := failures{cmd: cmd}, new(apart), 0
 	finish := func(end int) {

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,4 +37,23 @@ func TestEachUnknownOutcomeOfManyPathsIsTold(t *testing.T) {
 			t.Errorf("interrupted %v: it told of %v, want %s", interrupted, got, want)
 		}
 	}
+}
+
+// `rm -r out out.lock` must not free the lock while out is still being removed.
+func TestAChangeBeginsOnlyOnceTheOneBeforeItHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cmd, ended := new(cobra.Command), 0
+		offerAnyOrder(cmd)
+		err := changeEach(t.Context(), cmd, nil, []string{"/out", "/out.lock", "/other"}, true, func(i int) error {
+			if i != ended {
+				t.Errorf("path %d began when %d had ended", i, ended)
+			}
+			time.Sleep(time.Second)
+			ended++
+			return nil
+		})
+		if err != nil || ended != 3 {
+			t.Errorf("%d ended, with %v", ended, err)
+		}
+	})
 }

@@ -28,6 +28,7 @@ func mvCommand(a *app) *cobra.Command {
 		Example: "  twinfs mv /results/run1.tmp /results/run1\n  twinfs mv /results/run1 /results/run2 /archive",
 		Args:    argCount(2, -1),
 	}
+	offerAnyOrder(cmd)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if slices.ContainsFunc(args, func(p string) bool { return onGrid(p) != onGrid(args[0]) }) {
 			return errors.New("only some paths start with twinfs:, but mv works within the grid; to move files in or out, use `twinfs cp`")

@@ -27,6 +27,7 @@ func rmCommand(a *app) *cobra.Command {
 	recursive := new(bool)
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
+	offerAnyOrder(cmd)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
 	remove := func(ctx context.Context, c *client.Client, name string) error {
 		found, err := c.Lookup(ctx, name)

@@ -103,10 +103,10 @@ var (
 		{"stat", `stat -c %s $M/$D/s/* >$O`, `twinfs stat --json $M/$D/s/* >$O`, ``, ``, nil, listed},
 		{"ls -l", `ls -l $M/$D/s/* >$O`, `twinfs ls -l $M/$D/s/* >$O`, ``, ``, nil, listed},
 		{"read", `mkdir $O; cp $M/$D/s/* $O`, `mkdir $O; twinfs cp $M/$D/s/* $O`, ``, ``, nil, fetched},
-		{"chmod", ``, `twinfs chmod 600 $M/$D/s/*`, ``, ``, nil, `test -z "$(find $V/s -type f ! -perm 600)"`},
+		{"chmod", ``, `twinfs chmod --any-order 600 $M/$D/s/*`, ``, ``, nil, `test -z "$(find $V/s -type f ! -perm 600)"`},
 		{"copy", ``, `mkdir $M/$D/c; twinfs cp $M/$D/s/* $M/$D/c`, ``, ``, nil, copied},
-		{"rename", ``, `mkdir $M/$D/m; twinfs mv $M/$D/c/* $M/$D/m; rmdir $M/$D/c`, ``, ``, nil, moved},
-		{"delete", ``, `twinfs find $M/$D/s -type f -print0 | xargs -0 twinfs rm`, ``, ``, nil, `test -z "$(ls $V/s)"`},
+		{"rename", ``, `mkdir $M/$D/m; twinfs mv --any-order $M/$D/c/* $M/$D/m; rmdir $M/$D/c`, ``, ``, nil, moved},
+		{"delete", ``, `twinfs find $M/$D/s -type f -print0 | xargs -0 twinfs rm --any-order`, ``, ``, nil, `test -z "$(ls $V/s)"`},
 	}
 	// These go over a tree with many directories.
 	surveys = []row{

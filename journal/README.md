@@ -420,6 +420,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [711. Silence in a storm](711-silence-in-a-storm.md). Late heartbeats send word through a follower.
 - [750. What a relay's byte costs](750-what-a-relays-byte-costs.md). Lanes and counted blocks bring it from 1.35 s a GB to 1.15; TLS and TCP alone take 0.74.
 - [751. The goals for bytes, row by row](751-the-goals-for-bytes-row-by-row.md). Which are met, and how well each miss is understood.
+- [780. The speed of 0.5.0](780-the-speed-of-0.5.0.md). Every run, in turn with 0.4.0, e7607eb and CephFS, as an ordinary user with default TCP.
 - [781. A lone writer, and cold lanes](781-a-lone-writer-and-cold-lanes.md). Files of 1 to 4 MiB took twice as long as in 0.4.0, with default TCP.
 - [770. Checking the promises of 0.5.0](770-checking-the-promises-of-0.5.0.md). The old finds again, and a record of ordinary users' calls among slow machines.
 - [720. Running ahead near the head of the queue, and renames](720-running-ahead-near-the-head.md). Overload no longer feeds itself in the sequencer.

@@ -426,3 +426,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [720. Running ahead near the head of the queue, and renames](720-running-ahead-near-the-head.md). Overload no longer feeds itself in the sequencer.
 - [721. Repair goes round slow stores](721-repair-goes-round-slow-stores.md).
 - [790. Breaking many paths, and the relays' lanes](790-breaking-many-paths-and-relays-lanes.md). Reading found a put that saved nothing, an old listing and a race in `mv`; the relays held.
+- [791. Breaking the last changes to sessions, listings and repair](791-breaking-sessions-listings-and-repair.md). Repair preferred a full store to a slow one, and mknod's file kept its lease.

@@ -31,4 +31,4 @@ A WebDAV listing of that directory took 50 s. A third of its names were dangling
 - **The largest page** of a listing is as strictly bounded as before: at 1,024 with attributes, and by a new test at 8,192 without.
 - **The test of large repeats** keeps every assertion. It no longer demands that the first eight uploads all be timed, which nothing promises.
 - **The last day's new tests** were read for timing and chance, and none was found to depend on either. Those outside `test/` and `client/` ran 50 times each, but for one of 6 s that ran 12 times.
-  Most of those with real connections or racing goroutines ran up to 24 times more under the race detector. None failed.
+  Most of those with real connections or racing goroutines ran up to 24 times more under the race detector. No assertion failed. Two batches ran into the time limit that was set for all their runs together: the test of 6 s, and the stores' two under the race detector, which were then 1 s into a run.

@@ -18,6 +18,8 @@ The pauses were 1.7 to 1.8 s, on 32 quiet cores. The rate was 6,000 a second, wh
 
 ## What stands in the way
 
+[Entry 722](722-what-the-missed-rows-wait-for.md) has later measurements of all three.
+
 - **The crowd.** The lease and the election take 1.8 s whatever the crowd, and 5,000 clients wait 2.0 to 2.2 s. With 10,000, opening takes 0.1 to 0.6 s more, and answering them all 0.5 to 1.1.
   The three later kills came 45 s after the crowd's start, and the run kept 19 cores busy on average, of which the crowd may use 20. Only separate machines can tell its share from the primary's.
 - **The bystander.** The sequencer is under half busy ([457](457-searching-range-leases.md)). Her loss fell from 17–21% to 9–12% when she was given cores of her own, and the followers, the stores and the benchmark are still shared.

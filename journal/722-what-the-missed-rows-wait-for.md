@@ -20,12 +20,12 @@ She is 64 writers that each wait. She lost **11.7 and 11.4%,** for a goal of 10,
 | ms for her save | alone | beside the ranks | |
 |---|--:|--:|--:|
 | in the sequencer and its queue | 0.7 | 0.8 | +0.1 |
-| the rest of the commit | 16.5 | 17.3 | +0.7 |
+| the rest of the commit | 16.55 | 17.3 | +0.75 |
 | in her mount, and between its requests | 1.5 | 2.0 | +0.5 |
 | outside her mount's stages | 4.9 | 6.7 | **+1.8** |
 | all, from her rate | 23.6 | 26.7 | +3.1 |
 
-The sequencer was 8% busy, and then 24%. **So it costs her under 1%, and the whole grid about 4%.** Three quarters of her loss is on her own side, where one process of the benchmark is both she and the ranks.
+The sequencer was 8% busy, and then 24%. **So it costs her under 1%, and the whole grid about 3%.** Three quarters of her loss is on her own side, where one process of the benchmark is both she and the ranks.
 
 ## A catch-up under 1,500 live saves a second
 

@@ -87,7 +87,7 @@ def times_are_those_of_writes(t):
 
 @story
 def a_spool_rots(t):
-    """The close fails, or the file is right. Scattered writes would not do: the stores have confirmed those by the time of the last."""
+    """The close fails, or the file is right. So far the file is always saved before the spool is needed: see entry 770."""
     door, data, pid = open_door(t.grid, SOUTH + "-mount"), contents("spooled", 96 << 20), t.grid.processes()[SOUTH + "-mount"]["pid"]
     fd, flipped = os.open(door.path(t.top + "/file"), os.O_WRONLY | os.O_CREAT), 0
     for at in range(0, len(data), 1 << 16):

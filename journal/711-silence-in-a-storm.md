@@ -22,8 +22,10 @@ The word only renews a heartbeat that this primary has had, from the same incarn
 | before | 99 | 15% |
 | after | 0 | 17% |
 
+In [three later storms](712-the-three-failures-on-0.5.0.md) the count was 2, 0 and 0.
+
 ## The last files
 
-The link was busy for 23 s, but in each of five storms one to three files took 30 to 65 s. That had looked like uploads that were not moved. The sockets showed otherwise.
+The link was busy for 23 s, but in each of five storms a few files took 30 to 65 s. That had looked like uploads that were not moved. The sockets showed otherwise.
 After losing a third of their packets, those connections' BBR had taken the path for one that is policed, and paced them at 0.7 to 2 Mbit/s while they delivered at 35 to 98. It keeps to that for a number of round trips, and with these tunnels' packets of 60,000 bytes each took a third of a second.
 With ordinary packets it should last well under a second, but that was not run. Nothing was changed.

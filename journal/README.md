@@ -418,6 +418,9 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [732. Polling through an import](732-polling-through-an-import.md). It meets the three aims that were missed, at three times the time that it saves; left out.
 - [710. What is slow at a thousand nodes](710-what-is-slow-at-a-thousand-nodes.md). The hosts, and a lone site that crowded a few stores.
 - [711. Silence in a storm](711-silence-in-a-storm.md). Late heartbeats send word through a follower.
+- [712. The three failures on 0.5.0](712-the-three-failures-on-0.5.0.md). Three times at 1,005 nodes: no loss, but a starved machine holds up a lone site.
+- [713. Where the time goes in 0.5.0](713-where-the-time-goes-in-0.5.0.md). The 41 machines, a store's refill, and 1,000 readers through relays.
+- [714. An hour on 0.5.0](714-an-hour-on-0.5.0.md). All is level but the primary's memory.
 - [750. What a relay's byte costs](750-what-a-relays-byte-costs.md). Lanes and counted blocks bring it from 1.35 s a GB to 1.15; TLS and TCP alone take 0.74.
 - [751. The goals for bytes, row by row](751-the-goals-for-bytes-row-by-row.md). Which are met, and how well each miss is understood.
 - [780. The speed of 0.5.0](780-the-speed-of-0.5.0.md). Every run, in turn with 0.4.0, e7607eb and CephFS, as an ordinary user with default TCP.

@@ -103,26 +103,36 @@ The first four columns were the trial, with 2 to 6% stolen. Its rows for 2 MiB [
 
 `twinfs-test bench failover` ran five trials of each fault, on four labs at once. Cells are the median / worst, in seconds. No call failed.
 
-| fault | 6177273a: write | read | 0.4.0: write | read |
-|---|---|---|---|---|
-| primary killed | 1.92 / 1.99 | 1.89 / 1.99 | 1.80 / 1.85 | 1.81 / 1.88 |
-| primary paused | 1.91 / 1.93 | 1.92 / 1.95 | 1.87 / 1.96 | 1.88 / 1.99 |
-| follower killed | 1.57 / 1.67 | 1.57 / 1.68 | 1.63 / 1.63 | 1.63 / 1.63 |
-| follower paused | 1.61 / 1.62 | 1.61 / 1.63 | 1.63 / 1.67 | 1.64 / 2.64 |
-| store killed | 0.07 / 0.14 | 0.07 / 0.11 | 0.07 / 0.12 | 0.07 / 0.11 |
-| store paused | 0.12 / 0.63 | 0.10 / 0.63 | 1.52 / 1.54 | 0.77 / 0.77 |
-| witness killed | 0.03 / 0.03 | 0.03 / 0.03 | 0.03 / 0.03 | 0.03 / 0.03 |
-| lease holder's site killed | 1.94 / 2.07 | 1.95 / 2.13 | 1.91 / 2.01 | 1.94 / 1.98 |
-| other site killed | 1.71 / 1.73 | 1.66 / 1.72 | 1.71 / 1.75 | 0.85 / 1.76 |
-| link cut | 1.66 / 1.68 | 2.01 / 3.63 | 1.68 / 1.71 | 2.01 / 3.61 |
-| lease holder's site cut off | 2.05 / 2.10 | 2.50 / 2.51 | 1.99 / 2.08 | 2.51 / 2.51 |
-| switchover | 0.22 / 0.40 | 0.38 / **2.02** | 0.40 / 0.41 | 0.38 / 0.42 |
+| fault | 0.5.0: write | read | 6177273a: write | read | 0.4.0: write | read |
+|---|---|---|---|---|---|---|
+| primary killed | 1.83 / 1.98 | 1.83 / 1.96 | 1.92 / 1.99 | 1.89 / 1.99 | 1.80 / 1.85 | 1.81 / 1.88 |
+| primary paused | 1.86 / 1.95 | 1.88 / 1.97 | 1.91 / 1.93 | 1.92 / 1.95 | 1.87 / 1.96 | 1.88 / 1.99 |
+| follower killed | 1.59 / 1.63 | 1.58 / 1.64 | 1.57 / 1.67 | 1.57 / 1.68 | 1.63 / 1.63 | 1.63 / 1.63 |
+| follower paused | 1.61 / 1.66 | 1.63 / 1.66 | 1.61 / 1.62 | 1.61 / 1.63 | 1.63 / 1.67 | 1.64 / 2.64 |
+| store killed | 0.12 / 0.13 | 0.11 / 0.12 | 0.07 / 0.14 | 0.07 / 0.11 | 0.07 / 0.12 | 0.07 / 0.11 |
+| store paused | 0.12 / 1.18 | 0.11 / 0.77 | 0.12 / 0.63 | 0.10 / 0.63 | 1.52 / 1.54 | 0.77 / 0.77 |
+| witness killed | 0.03 / 0.03 | 0.04 / 0.04 | 0.03 / 0.03 | 0.03 / 0.03 | 0.03 / 0.03 | 0.03 / 0.03 |
+| lease holder's site killed | 1.98 / 2.11 | 1.98 / 2.18 | 1.94 / 2.07 | 1.95 / 2.13 | 1.91 / 2.01 | 1.94 / 1.98 |
+| other site killed | 1.72 / 1.75 | 0.83 / 0.86 | 1.71 / 1.73 | 1.66 / 1.72 | 1.71 / 1.75 | 0.85 / 1.76 |
+| link cut | 1.65 / 1.69 | 2.01 / 3.57 | 1.66 / 1.68 | 2.01 / 3.63 | 1.68 / 1.71 | 2.01 / 3.61 |
+| lease holder's site cut off | 2.03 / 2.08 | 2.51 / 2.51 | 2.05 / 2.10 | 2.50 / 2.51 | 1.99 / 2.08 | 2.51 / 2.51 |
+| switchover | 0.40 / 0.42 | 0.42 / **2.02** | 0.22 / 0.40 | 0.38 / **2.02** | 0.40 / 0.41 | 0.38 / 0.42 |
 
 The manual used to give much shorter pauses for reads, from ef0009d: 0.59 s at the primary's death, none at a cut link, and 0.10 at a switchover. That was first taken for a loss in this release, but 0.4.0 has it too.
+[The read of 2 s in a switchover](bugs/X5001-a-read-waits-two-seconds-in-a-switchover.md) came in both sets of five trials of this release, and not in 0.4.0's.
 
 ## The manual's other figures
 
-They are single runs of 6177273a, on an idle machine with nothing stolen, and the manual has each. The primary alone made 81,648 saves a second there, and c5d9d56f made 70,308 with 4% stolen.
+The immutable trees, the storms and the catch-ups are single runs of 6177273a, on an idle machine with nothing stolen. These ran on the release's code too:
+
+| | 6177273a | 0.5.0 |
+|---|--:|--:|
+| the primary alone, saves a second | 81,648 | 83,555; 83,592; 81,540 |
+| p50 / p99, ms, at 2,000 a second | 19.2 / 63 | 19.2 / 53; 19.4 / 55 |
+| ... 4,000 | 20.8 / 56 | 20.8 / 52; 20.4 / 46 |
+| ... 8,000 | 24.1 / 213 | 23.9 / 102; 25.4 / 101 |
+
+With 4% stolen, c5d9d56f's primary made 70,308. Of the manual's two runs beside a slow store, the first is 6177273a's and the second the release's.
 
 The storm's bystander had a p99 of 22, 41, 35 and 36 ms, where de9e172 had medians of 19, 33, 21 and 25, and 50 to 55 with no pacing. The catch-up had a fifth of the million files that it used to have. Neither ran on 0.4.0.
 

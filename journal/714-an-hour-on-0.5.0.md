@@ -13,7 +13,7 @@ To try the cure by itself, 64 threads on a lab's mount made 6,400 directories in
 
 | after round | 1 | 4 | 8 | 12 | all twelve took, s |
 |---|--:|--:|--:|--:|--:|
-| the release | 180 | 307 | 439 | 536 | 132 |
-| with [the patch](patches/714-findings-copy-their-values.patch) | 150 | 154 | 170 | 178 | 146 |
+| 60ddbcd3 | 180 | 307 | 439 | 536 | 132 |
+| with each value copied, as it now is | 150 | 154 | 170 | 178 | 146 |
 
 An earlier pair of three rounds took 41 and 40 s. What still grows is the findings themselves, which are counted and bounded.

@@ -4,5 +4,5 @@
 - **Showed:** the primary grew by 30 MiB a minute, and the followers not at all. It kept that memory after handing over.
 - **Cause:** a mould has its directory's inode, whose name is a slice of the value that was read. If the directory has just been written, that is part of a whole record, with other files' inline bytes. The finding counts only the value.
   By the code, all are forgotten once they count for 128 MiB. That is some tens of thousands of moulds, which may by then hold several GB.
-- **Open.** [A patch](../patches/714-findings-copy-their-values.patch) copies the value. Why a former primary's findings stay in memory was not traced.
-- **Test:** `TestX5012AFindingKeepsNoPartOfARecord`, in that patch.
+- **Fix:** a finding copies the values that it reads. No release has the leak. Why a former primary's findings stay in memory was not traced.
+- **Test:** `TestX5012AFindingKeepsNoPartOfARecord`.

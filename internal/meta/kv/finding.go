@@ -108,12 +108,13 @@ type search struct {
 	*finding
 }
 
+// Get returns a copy. The snapshot's value may be part of a whole record, which the finding would keep in memory uncounted.
 func (s search) Get(key []byte) ([]byte, bool) {
 	value, ok := s.speculation.snapshot.Get(key)
 	if hash := HashOf(key); !slices.Contains(s.reads, hash) {
 		s.reads, s.size = append(s.reads, hash), s.size+perWatch+len(value)
 	}
-	return value, ok
+	return slices.Clone(value), ok
 }
 
 func (s search) Peek(key []byte) ([]byte, bool) { return s.Get(key) }

@@ -94,3 +94,26 @@ func TestFindingsTakeBoundedRoom(t *testing.T) {
 		t.Errorf("%d findings are kept", kept)
 	}
 }
+
+// A lender answers with the very bytes that it has, as a view does with a record that has not been applied.
+type lender struct {
+	Reader
+	value []byte
+}
+
+func (l lender) Get([]byte) ([]byte, bool) { return l.value, true }
+
+func TestX5012AFindingKeepsNoPartOfARecord(t *testing.T) {
+	record, written := []byte("a, and much else"), NewWritten(8)
+	var found *[]byte
+	Speculate(lender{new(Memory), record[:1]}, 0, &written.Findings, func(tx Txn) bool {
+		found, _ = Find(tx, 1, func(*[]byte) bool { return true }, func(r Reader) *[]byte {
+			value, _ := r.Get([]byte("from"))
+			return &value
+		})
+		return true
+	})
+	if string(*found) != "a" || &(*found)[0] == &record[0] {
+		t.Errorf("the finding has %q at %p, and the record is at %p", *found, *found, record)
+	}
+}

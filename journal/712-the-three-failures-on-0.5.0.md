@@ -12,7 +12,7 @@ Do the three failures pass at 1,005 nodes on the release's own code, with [the c
 
 ## How it ran
 
-The first run was of 595c99d45, and the other two of the release's code, 60ddbcd3b, on other hosts. The flags were those of 681, but that the storm had 96 mounts and its bystanders 36, and that each writer made 200 files while the site was away.
+The first run was of 595c99d45, and the other two of 60ddbcd3b, on other hosts. That is the release's code, but for [one later fix](bugs/X5012-moulds-keep-whole-records.md). The flags were those of 681, but that the storm had 96 mounts and its bystanders 36, and that each writer made 200 files while the site was away.
 The order was the burst, the absence, the return and the storm. In the third run a starved primary had handed over to the other site, so the burst killed the site without the primary.
 
 Each failure has two records: eight mounts of one machine, and one mount on each of the twelve. The judge excused only the single-site mark. All were audited at the end of the run.

@@ -7,7 +7,7 @@ How long does a wiped store take to refill under load? With four relays more, do
 
 ## How it ran
 
-Two grids ran on different hosts, with 680's sizes, paths and [driver](drivers/full-size). The first was of f93fae665, and the second of the release's code, 60ddbcd3b.
+Two grids ran on different hosts, with 680's sizes, paths and [driver](drivers/full-size). The first was of f93fae665, and the second of 60ddbcd3b. That is the release's code, but for [one later fix](bugs/X5012-moulds-keep-whole-records.md).
 **These hosts stole less:** 2 to 9% in the phases that save hard, against 11 to 19%. So no gain over 680 of a fifth or less can be put down to the code. Plain TCP carried 5,494 and 5,924 MB/s.
 
 No save failed. All 3.8 million files were read back by another machine, and no byte was wrong. The tool's own tables have every figure, for [the first grid](results/job-and-refill-0.5.0-machines.txt) and [the second](results/job-0.5.0-machines.txt).

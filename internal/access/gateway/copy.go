@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	copiesAtOnce = 64 // each has a buffer of 128 KiB, and a user may copy userTrees trees
+	copiesAtOnce = 8
 	maxCopyDepth = 64
 	copyAttempts = 8
 )

@@ -47,7 +47,7 @@ The last column is one run of 12e80cd7, which has [the fixes](790-breaking-many-
 | | the deep tree | 15.3; 14.9; 15.7 | 0.82; 0.83; 0.87 | 0.85 |
 | | with `-atime` | 14.5; 14.6; 15.7 | 0.65; 0.66; 0.73 | 0.67 |
 | and questions at once | with `-single-site`, one run | 142 | 1.97 | 1.26 |
-| 64 files at once, for 8 | WebDAV's `COPY` of the tree | 4.93; 4.50; 4.44 | 1.09; 0.76; 1.22 | 1.31 |
+| 64 files at once, for 8; [since undone](799-the-gate-on-0.5.0.md) | WebDAV's `COPY` of the tree | 4.93; 4.50; 4.44 | 1.09; 0.76; 1.22 | 1.31 |
 | four reads ahead at the mount | `twinfs cp` of 700 MB, out | 4.37; 2.80; 3.84 | 1.44; 1.69; 1.83 | 1.94 |
 | a small file is at hand | Go, 40 puts from files | 1.95; 1.92; 1.93 | 1.18; 1.17; 1.08 | 1.08 |
 | | 40 copies | 2.85; 2.82; 2.89 | 2.19; 2.16; 1.96 | 2.00 |

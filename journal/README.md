@@ -431,3 +431,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [790. Breaking many paths, and the relays' lanes](790-breaking-many-paths-and-relays-lanes.md). Reading found a put that saved nothing, an old listing and a race in `mv`; the relays held.
 - [791. Breaking the last changes to sessions, listings and repair](791-breaking-sessions-listings-and-repair.md). Repair preferred a full store to a slow one, and mknod's file kept its lease.
 - [722. What the missed rows wait for](722-what-the-missed-rows-wait-for.md). A crowd's failover, a bystander and a catch-up, measured again.
+- [799. The gate on 0.5.0, and what is left](799-the-gate-on-0.5.0.md).

@@ -43,3 +43,12 @@ The throttle goes by the mean, and allows it 8 ms. The median rose by 3 and p99 
 
 Each row of entry 624 now has a measured obstacle, there or in [680](680-where-the-time-goes-in-0.5.0.md), which supplies the sequencer's for separate machines and for operations. The exception is shared directories.
 Their waits by stage are in 680, for one directory, but no profile says what holds the lab to 10,300, and their number was last tried in [524](524-small-saves-the-table.md).
+
+**Shared directories were then measured** on the release, by 624's first command with phases of 3 s, three times on 32 idle cores.
+
+| | saves a second | ms in `open` | ... outside the mount's stages | ... the commit | the sequencer, % | the machine waits, % |
+|---|--:|--:|--:|--:|--:|--:|
+| own | 12,900 to 13,500 | 1 to 2 | 14 to 17 | 40 to 41 | 55 to 58 | 22 |
+| shared | 8,600 to 9,500 | **35 to 39** | **29 to 33** | 32 to 34 | 61 to 64 | 23 to 24 |
+
+So a file there waits for two commits in turn, one in its `open`, and the primary spends twice as long on it: 390 µs against 180. The machine is three quarters full at that rate, so the goal of 20,000 needs less work for each save, and not only less waiting.

@@ -16,6 +16,21 @@
 The only other change of code since that run is the line that mends [the primary's leak](bugs/X5012-moulds-keep-whole-records.md). It costs nothing that shows: on idle cores the primary alone made 63,500, 67,700 and 71,200 saves a second, against 59,100, 62,000 and 71,100, in turn.
 The benchmarks in the manual are from before both changes.
 
+## After those two changes
+
+| on ffa470bf, whose code is the release's | result |
+|---|---|
+| the gate's 32 seeds | none failed |
+| 1,077 jobs of the metadata servers, the gateways and saves, with `TestA27...` | one failed: the browser's, below |
+| [the check of the promises](770-checking-the-promises-of-0.5.0.md), two seeds, at loads of up to 230 | clean, in 142,235 calls; 100 of 100 spoilt records caught |
+| the audit's load, seed 10 | 127,278 calls. **It reported one violation,** below |
+| the earlier audit with slow stores; the cases and regressions | clean |
+| 143 finds that are not open bugs, and Y6 at its larger size | all right but Y24, which could not be set up in that run |
+
+- **The audit's violation is its own.** `twinfs write-behind on` said "no space left" while the metadata disks were full, as PR32 promises. But `test/audit/load.py` records every failure of that command as `FAILED`. That is not mended.
+- **`TestAResearcherInABrowser` failed once,** having passed in the whole run: its last click started no download. It clicks at a place that it has just measured, straight after a change of the window's size.
+  Repeating those steps lost one click in 175, and the button had then moved by 96 pixels. With a picture taken first it lost none in 82, which is too few to tell. The test is unchanged, so it can fail the gate now and then.
+
 ## The read that waits in a switchover
 
 Each cell is 90 switchovers, on ten labs at once on 32 cores, in turn with the build that lacks the change. It counts the reads of [over 2 s](bugs/X5001-a-read-waits-two-seconds-in-a-switchover.md).

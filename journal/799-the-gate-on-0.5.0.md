@@ -25,7 +25,7 @@ The benchmarks in the manual are from before both changes.
 | [the check of the promises](770-checking-the-promises-of-0.5.0.md), two seeds, at loads of up to 230 | clean, in 142,235 calls; 100 of 100 spoilt records caught |
 | the audit's load, seed 10 | 127,278 calls. **It reported one violation,** below |
 | the earlier audit with slow stores; the cases and regressions | clean |
-| 143 finds that are not open bugs, and Y6 at its larger size | all right but Y24, which could not be set up in that run |
+| 143 finds that are not open bugs, and Y6 at its larger size | all right. Y24 could not be set up in that run, and passed when it ran alone |
 
 - **The audit's violation is its own.** `twinfs write-behind on` said "no space left" while the metadata disks were full, as PR32 promises. But `test/audit/load.py` records every failure of that command as `FAILED`. That is not mended.
 - **`TestAResearcherInABrowser` failed once,** having passed in the whole run: its last click started no download. It clicks at a place that it has just measured, straight after a change of the window's size.
